@@ -30,7 +30,7 @@ func TestValidateRefusesInvalidConfiguration(t *testing.T) {
 		{"release_interval is 0s", func(c *configuration) { c.Parameters.ReleaseInterval = 0 }},
 		{"projection_count is 0", func(c *configuration) { c.Parameters.ProjectionCount = 0 }},
 		{"cell_count is 7", func(c *configuration) { c.Parameters.CellCount = 7 }},
-		{"write_count is 9", func(c *configuration) { c.Parameters.WriteCount = 9 }},
+		{"write_count is 33", func(c *configuration) { c.Parameters.WriteCount = 33 }},
 		{"round_capacity is -1", func(c *configuration) { c.Parameters.RoundCapacity = -1 }},
 		{"min_decoy_roster_size is -1", func(c *configuration) { c.Parameters.MinDecoyRosterSize = -1 }},
 		{"start_time", func(c *configuration) { c.StartTime = time.Time{} }},

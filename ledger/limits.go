@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"fmt"
+	"math/bits"
 	"time"
 )
 
@@ -15,53 +16,49 @@ const (
 	MaxConnectedMemberCount = 1 << 16
 	// Below minUsableCapacity the members' own decoy entries overflow the table.
 	minUsableCapacity   = 10
-	maxUsableCapacity   = 640
+	maxUsableCapacity   = 800
 	maxUsableCellCount  = 2048
 	minCellsPerAttempt  = 2
-	maxUploadSize       = 16 << 20  // per round and per second
 	maxServerInputSize  = 512 << 20 // per round and per second
-	maxAttemptRate      = 512       // per second
-	maxDecoyExpandRate  = 2 << 30   // bytes per second
+	maxAttemptRate      = 2560      // per second
 	minDeadlineFraction = 10        // of a round, between send_window and submission_deadline
 )
 
 // Sizes of the round protocol. The tests of this package compare them with the encodings.
 const (
-	cellSize = 1280
+	cellSize                                  = 1152
+	minTableCellCount, maxProjectionCellCount = 8, 4096
 	// maxFixedSubmissionSize bounds the headers and the count proof of a submission.
 	maxFixedSubmissionSize = 1024
-	decoysPerAttempt       = 5
-	expandedKeysPerAttempt = 4
 )
 
-// getKeySize returns the size of a DPF key. Three consecutive projections add 33, 16 and 0 bytes per cell.
-func (p Parameters) getKeySize() int {
-	return 64 + p.CellCount*(33*((p.ProjectionCount+2)/3)+16*((p.ProjectionCount+1)/3))
+// GetTableCellCount returns the cells of a projection, which are a power of two. The configurations
+// of earlier releases have other values of CellCount. Those get the first power from 15/16 of their
+// value on, so 136 becomes 128.
+func (p Parameters) GetTableCellCount() int {
+	return min(1<<bits.Len(uint(max(p.CellCount*15/16, p.WriteCount, minTableCellCount)-1)), maxProjectionCellCount)
 }
 
-// getShareSize bounds what a member sends to one group in a round, without decoys.
+// getKeySize returns the size of a DPF key. Per cell, three consecutive projections add two seeds
+// and the control bytes, one seed, and nothing.
+func (p Parameters) getKeySize() int {
+	return 64 + p.GetTableCellCount()*((32+(p.WriteCount+7)/8)*((p.ProjectionCount+2)/3)+16*((p.ProjectionCount+1)/3))
+}
+
+// getShareSize bounds what a member sends to one group in a round.
 func (p Parameters) getShareSize() int64 {
 	return int64(maxFixedSubmissionSize + p.ProjectionCount*(cellSize+16)*p.WriteCount + p.getKeySize())
 }
 
-// getDecoySize returns what one decoy adds to getShareSize.
-func (p Parameters) getDecoySize() int64 {
-	return int64(96 + p.ProjectionCount*(cellSize+16) + 2*p.getKeySize())
-}
-
-// GetMaxUploadSize bounds the bytes that one member sends to all groups in a round. It is
-// large for a small roster, whose members each supply many of the round's decoys.
-func (c *Configuration) GetMaxUploadSize() int64 {
-	decoyCount := (decoysPerAttempt*c.Parameters.GetAttemptCount()-1)/c.CountActiveMembers() + 1
-	return GroupCount * (c.Parameters.getShareSize() + int64(decoyCount)*c.Parameters.getDecoySize())
-}
+// GetMaxUploadSize bounds the bytes that one member sends to all groups in a round.
+func (c *Configuration) GetMaxUploadSize() int64 { return GroupCount * c.Parameters.getShareSize() }
 
 // getServerInputSize returns the bytes that the aggregator of a group of serverCount servers
 // receives and holds in a round after one of them has failed.
 func (c *Configuration) getServerInputSize(serverCount int) int64 {
 	p := c.Parameters
-	submissionsSize := int64(c.CountActiveMembers())*p.getShareSize() + int64(decoysPerAttempt*p.GetAttemptCount())*p.getDecoySize()
-	return submissionsSize/int64(serverCount-1) + int64(serverCount)*int64(cellSize*p.ProjectionCount*p.CellCount)
+	submissionsSize := int64(c.CountActiveMembers()) * p.getShareSize()
+	return submissionsSize/int64(serverCount-1) + int64(serverCount)*int64(cellSize*p.ProjectionCount*p.GetTableCellCount())
 }
 
 // CheckLimits checks that nodes can run a valid configuration: that its frames, memory
@@ -81,9 +78,6 @@ func (c *Configuration) CheckLimits() error {
 		checkRange(fmt.Sprintf("for round_capacity %d, projection_count * cell_count", p.RoundCapacity),
 			cellCount, minCellsPerAttempt*attemptCount, maxUsableCellCount),
 		checkCost("a table's attempt count", int64(attemptCount), scale(maxAttemptRate, p.RoundDuration), "raise round_duration or lower round_capacity"),
-		checkCost("the byte count of expanded decoy keys", int64(expandedKeysPerAttempt*attemptCount)*int64(2*cellSize*cellCount),
-			scale(maxDecoyExpandRate, p.RoundDuration), "raise round_duration, or lower round_capacity or cell_count"),
-		checkCost("a member's upload in bytes", c.GetMaxUploadSize(), scale(maxUploadSize, cappedDuration), "lower round_capacity or cell_count"),
 	)
 	for index := range c.Groups {
 		group := &c.Groups[index]

@@ -35,15 +35,13 @@ func TestEachLimitAtItsBoundary(t *testing.T) {
 		{"active member count is 1,", ledgerSize{2, 0, 2, 32, 20, second}, ledgerSize{1, 0, 2, 32, 20, second}},
 		{"active member count is 65537", ledgerSize{65536, 20, 2, 256, 160, second}, ledgerSize{65537, 20, 2, 256, 160, second}},
 		{"round_capacity is 9", ledgerSize{12, 0, 2, 8, 10, second}, ledgerSize{12, 0, 2, 8, 9, second}},
-		{"round_capacity is 641", ledgerSize{200, 0, 2, 1024, 640, minute}, ledgerSize{200, 0, 2, 1024, 641, minute}},
+		{"round_capacity is 801", ledgerSize{200, 0, 2, 1024, 800, minute}, ledgerSize{200, 0, 2, 1024, 801, minute}},
 		{"cell_count is 255", ledgerSize{200, 0, 1, 256, 160, second}, ledgerSize{200, 0, 1, 255, 160, second}},
 		{"cell_count is 2049", ledgerSize{200, 0, 1, 2048, 40, second}, ledgerSize{200, 0, 1, 2049, 40, second}},
 		{"cell_count is 64000", ledgerSize{6000, 0, 2, 256, 160, second}, ledgerSize{6000, 0, 2, 32000, 160, second}},
-		{"attempt count is 52", ledgerSize{200, 0, 2, 64, 64, second / 10}, ledgerSize{200, 0, 2, 64, 65, second / 10}},
-		{"expanded decoy keys", ledgerSize{200, 0, 2, 819, 160, second}, ledgerSize{200, 0, 2, 820, 160, second}},
-		{"upload", ledgerSize{4, 0, 2, 256, 160, minute}, ledgerSize{3, 0, 2, 256, 160, minute}},
+		{"attempt count is 257", ledgerSize{200, 0, 2, 512, 321, second / 10}, ledgerSize{200, 0, 2, 512, 322, second / 10}},
 		{"add workers", ledgerSize{60000, 2, 2, 256, 160, second}, ledgerSize{60000, 1, 2, 256, 160, minute}},
-		{"input in bytes of a server", ledgerSize{200, 201, 1, 2048, 40, second}, ledgerSize{200, 202, 1, 2048, 40, second}},
+		{"input in bytes of a server", ledgerSize{200, 224, 1, 2048, 40, second}, ledgerSize{200, 225, 1, 2048, 40, second}},
 	} {
 		t.Run(test.expectedText, func(t *testing.T) {
 			testutil.RequireSuccess(t, test.accepted.buildConfiguration().CheckLimits())
@@ -65,7 +63,7 @@ func TestDefaultsFitEveryRoster(t *testing.T) {
 		p := ledger.DefaultParameters().WithRosterSize(memberCount)
 		c := ledgerSize{memberCount, 0, p.ProjectionCount, p.CellCount, p.RoundCapacity, p.RoundDuration}.buildConfiguration()
 		testutil.RequireSuccess(t, c.CheckLimits())
-		if p.RoundCapacity != expectedCapacity || p.CellCount != min(p.GetAttemptCount(), 136) || c.GetMaxUploadSize() > maxUploadSize {
+		if p.RoundCapacity != expectedCapacity || p.CellCount != min(p.GetAttemptCount(), 128) || c.GetMaxUploadSize() > maxUploadSize {
 			t.Errorf("%d members get %+v and upload %d bytes, expected capacity %d within 10 Mbit/s", memberCount, p, c.GetMaxUploadSize(), expectedCapacity)
 		}
 	}
@@ -90,7 +88,7 @@ func TestUploadBoundMatchesTheEncoding(t *testing.T) {
 		{200, 0, 1, 2048, 40, time.Second}, {99, 0, 4, 512, 640, time.Minute},
 	} {
 		c := size.buildConfiguration()
-		actual := int64(ledger.GroupCount * (submission.GetEarlySize(c.Parameters, submission.GetMaxDecoyCount(c)) + submission.GetLateSize(c.Parameters)))
+		actual := int64(ledger.GroupCount * (submission.GetEarlySize(c.Parameters) + submission.GetLateSize(c.Parameters)))
 		if bound := c.GetMaxUploadSize(); bound < actual || bound > actual+maxSlack {
 			t.Errorf("%+v: upload has %d bytes, but its bound is %d", size, actual, bound)
 		}

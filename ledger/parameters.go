@@ -18,6 +18,9 @@ const (
 	MaxRoundCapacity   = 4096
 )
 
+// DefaultWriteCount is the WriteCount of DefaultParameters.
+const DefaultWriteCount = 8
+
 // Parameters are the schedule of a round and the geometry of its table.
 type Parameters struct {
 	RoundDuration time.Duration
@@ -50,7 +53,7 @@ func DefaultParameters() Parameters {
 		SubmissionDeadline: 400 * time.Millisecond,
 		ReleaseOffset:      100 * time.Millisecond,
 		ReleaseInterval:    50 * time.Millisecond,
-		WriteCount:         8,
+		WriteCount:         DefaultWriteCount,
 	}.WithRosterSize(6000)
 }
 
@@ -67,7 +70,7 @@ func (p Parameters) WithRosterSize(memberCount int) Parameters {
 		p.CellCount, p.RoundCapacity = 64, 80
 	default:
 		// With less, four colluding members reach an overflow at peak under a stride; see journal/overflow-leak.md.
-		p.CellCount, p.RoundCapacity = 136, 200
+		p.CellCount, p.RoundCapacity = 128, 200
 	}
 	return p
 }

@@ -52,7 +52,7 @@ func TestGenesisCeremony(parent *testing.T) {
 	t.expectFailure(create+"north east south port.pub", "member count is 1")
 	t.expectFailure(create+". port.pub", `duplicate member name "port"`)
 	t.expectFailure(create+". port.key", `unknown field "secret_signing_keys"`)
-	t.expectFailure(create+"--write-count 9 .", "write_count is 9")
+	t.expectFailure(create+"--write-count 33 .", "write_count is 33")
 
 	t.runCommand("key generate worker extra.key --name extra --group north --address extra.example:7000")
 	t.runCommand("key generate member other.key --name port")

@@ -60,6 +60,7 @@ type Fixture struct {
 
 	seed        uint64
 	signingKeys sync.Map // ledger.PublicKey to ed25519.PrivateKey
+	sessionKeys sync.Map // attempt.Round to the result of Chain.ListSessionKeys
 }
 
 // New returns the fixture for options. Equal options give equal fixtures.

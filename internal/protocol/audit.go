@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"meridian.example/meridian/internal/crypto/attempt"
 	"meridian.example/meridian/internal/protocol/admission"
 	"meridian.example/meridian/ledger"
 )
@@ -27,6 +28,8 @@ type AuditList struct {
 	ConfigurationSequence uint64
 	// Worker is the index of the signer in its group.
 	Worker uint8
+	// Keys identifies the session keys that every listed submission names.
+	Keys attempt.Digest
 	// WitnessedHeight is the highest verified tip of a listed member.
 	WitnessedHeight uint64
 	// Request is the pace that this worker needs.
@@ -42,6 +45,8 @@ type AuditList struct {
 type AuditBundle struct {
 	_     struct{} `cbor:",toarray"`
 	Round uint64
+	// Key is the sender's for Round.
+	Key   attempt.SessionKey
 	Lists []AuditList
 }
 
@@ -69,7 +74,7 @@ func (l *AuditList) ComputeHash(ledgerID ledger.Hash, configuration *ledger.Conf
 	for _, member := range l.PendingMembers {
 		position = binary.BigEndian.AppendUint32(position, member)
 	}
-	return ledger.ComputeHash("audit-list", ledgerID[:], configurationHash[:], position, l.Items)
+	return ledger.ComputeHash("audit-list", ledgerID[:], configurationHash[:], position, l.Keys[:], l.Items)
 }
 
 // Verify checks the list's structure, and that a worker of aggregator's group

@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"meridian.example/meridian/internal/codec"
-	"meridian.example/meridian/internal/crypto/envelope"
+	"meridian.example/meridian/internal/crypto/attempt"
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/protocol/delivery"
@@ -94,15 +94,15 @@ func FuzzDelivery(f *testing.F) {
 }
 
 func FuzzDecryptEntries(f *testing.F) {
-	key := bytes.Repeat([]byte{1}, envelope.CipherKeySize)
-	for _, size := range []int{0, envelope.EncryptedEntrySize - 1, envelope.EncryptedEntrySize, envelope.EncryptedEntrySize + 1} {
-		for _, keys := range [][]byte{nil, key[1:], key, make([]byte, envelope.CipherKeySize)} {
+	key := bytes.Repeat([]byte{1}, delivery.EntryKeySize)
+	for _, size := range []int{0, attempt.EncryptedPayloadSize - 1, attempt.EncryptedPayloadSize, attempt.EncryptedPayloadSize + 1} {
+		for _, keys := range [][]byte{nil, key[1:], key, make([]byte, delivery.EntryKeySize)} {
 			f.Add(make([]byte, size), keys)
 		}
 	}
 	f.Fuzz(func(t *testing.T, encrypted, keys []byte) {
 		entries, err := delivery.DecryptEntries(encrypted, keys)
-		if err == nil && len(encrypted)*envelope.CipherKeySize != len(keys)*envelope.EncryptedEntrySize {
+		if err == nil && len(encrypted)*delivery.EntryKeySize != len(keys)*attempt.EncryptedPayloadSize {
 			t.Errorf("%d bytes of entries decrypt with %d bytes of keys", len(encrypted), len(keys))
 		}
 		for index, entry := range entries {

@@ -6,18 +6,16 @@ import (
 )
 
 // Message is one message between servers. Exactly one field is set. The fields
-// from AuditList to Height are in the order in which a round uses them.
+// from KeyAnnouncement to Height are in the order in which a round uses them.
 type Message struct {
 	Heartbeat       *Heartbeat               `cbor:"1,keyasint,omitzero"`
+	KeyAnnouncement *KeyAnnouncement         `cbor:"24,keyasint,omitzero"`
 	AuditList       *AuditList               `cbor:"2,keyasint,omitzero"`
 	AuditBundle     *AuditBundle             `cbor:"3,keyasint,omitzero"`
 	Verdict         *Verdict                 `cbor:"4,keyasint,omitzero"`
 	CountSum        *CountSum                `cbor:"20,keyasint,omitzero"`
-	PaddingStep     *PaddingStep             `cbor:"21,keyasint,omitzero"`
-	Selection       *Selection               `cbor:"22,keyasint,omitzero"`
+	SessionStep     *SessionStep             `cbor:"21,keyasint,omitzero"`
 	WorkerTable     *WorkerTable             `cbor:"5,keyasint,omitzero"`
-	SumCommitment   *SumCommitment           `cbor:"23,keyasint,omitzero"`
-	GroupSum        *GroupSum                `cbor:"6,keyasint,omitzero"`
 	Endorsement     *Endorsement             `cbor:"7,keyasint,omitzero"`
 	Height          *HeightMessage           `cbor:"8,keyasint,omitzero"`
 	RecoveryRequest *RecoveryRequest         `cbor:"9,keyasint,omitzero"`

@@ -26,6 +26,8 @@ const (
 	// KindEarlyPart is a [SubmissionHeader] and the part of a share that depends on no entry.
 	// It precedes the late part on the same connection, usually by most of a round.
 	KindEarlyPart
+	// KindSessionKeys is a [MemberKeys] from a worker, after its first welcome and whenever it has new keys.
+	KindSessionKeys
 )
 
 // MaxServerFrameSize bounds a frame from one authenticated server to another.

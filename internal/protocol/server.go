@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/codec"
+	"meridian.example/meridian/internal/crypto/attempt"
 	"meridian.example/meridian/internal/protocol/admission"
 	"meridian.example/meridian/internal/protocol/consensus"
 	"meridian.example/meridian/ledger"
@@ -88,7 +89,9 @@ type Candidate struct {
 	// aggregator against what the other two groups signed.
 	Aggregators [ledger.GroupCount]uint8
 	Workers     [ledger.GroupCount][]uint8
+	// Ciphertexts are attempts under Keys, which are the session keys of Aggregators.
 	Ciphertexts [][]byte
+	Keys        [ledger.GroupCount]attempt.SessionKey
 	// WitnessedHeight is the highest verified tip of a participant. The candidate
 	// may only be ordered above it.
 	WitnessedHeight uint64

@@ -3,6 +3,7 @@ package server
 import (
 	"errors"
 
+	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/protocol/witness"
 	"meridian.example/meridian/internal/server/aggregator"
@@ -52,10 +53,14 @@ func (s *Server) applyConfiguration() {
 	s.detector.Configure(s.identity)
 	s.elector.Configure()
 	if s.options.Storage != nil {
+		var groupSecret []byte
+		if key := s.options.Keyring.FindGroupKey(s.tip.Configuration.Groups[s.identity.Self.Group].EncryptionKey); key != nil {
+			groupSecret = must.Get(key.MarshalBinary())
+		}
 		s.aggregator = aggregator.New(aggregator.Options{
 			Identity: s.identity, Clock: s.clock, Random: s.options.Random, Recorder: s.recorder, Send: s.send,
 			GetAggregator: s.detector.GetAggregator, IsReady: s.detector.IsReady, IsEjected: s.detector.IsEjected,
-			GetSchedule: s.worker.GetSchedule,
+			GetSchedule: s.worker.GetSchedule, GroupSecret: groupSecret,
 		})
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"meridian.example/meridian/internal/codec"
 	"meridian.example/meridian/internal/config"
+	"meridian.example/meridian/internal/crypto/attempt"
 	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/internal/node/nodetest"
 	"meridian.example/meridian/internal/protocol"
@@ -29,6 +30,8 @@ type harness struct {
 	host    *nodetest.Host
 	// signedHeight is what the other replicas report.
 	signedHeight uint64
+	// sessionKey is the latest that the server has announced for protocoltest.Round.
+	sessionKey attempt.SessionKey
 	// incoming holds the connection from each other replica.
 	incoming map[ledger.ServerID]*nodetest.Connection
 }
@@ -99,6 +102,8 @@ func (h *harness) answerMessage(peer ledger.ServerID, encoded []byte) {
 		// The claim of a block makes the server open a catch-up connection.
 		status := protocol.ServerStatus{Height: 1, SignedHeight: h.signedHeight, IsReady: true, TrustedReplicas: 0b111}
 		h.deliverMessage(peer, protocol.Message{Heartbeat: &protocol.Heartbeat{Echo: message.Heartbeat.Sent, LedgerTime: h.host.WallTime().UnixNano(), Status: status}})
+	case message.KeyAnnouncement != nil:
+		h.sessionKey, _ = message.KeyAnnouncement.Find(protocoltest.Round)
 	case message.RecoveryRequest != nil:
 		h.deliverMessage(peer, protocol.Message{RecoveryReply: &consensus.RecoveryReply{Nonce: message.RecoveryRequest.Nonce, IsInitialized: true, Height: 1}})
 	case message.Height != nil && (message.Height.Shares != nil || message.Height.Signature != nil):
@@ -113,11 +118,13 @@ func (h *harness) finishAudit() {
 	for index := range items {
 		items[index] = protocol.AuditItem{Member: uint32(index), Digest: [32]byte{1}}
 	}
+	round := attempt.Round{LedgerID: h.fixture.Genesis.LedgerID(), ConfigurationHash: h.fixture.Genesis.Configuration.Hash(), Number: protocoltest.Round}
+	keys := attempt.ComputeDigest(round, [ledger.GroupCount]attempt.PublicKey{h.sessionKey.PublicKey})
 	busyWorker, idleWorker := ledger.ServerID{Index: 1}, ledger.ServerID{Index: 2}
-	h.deliverMessage(busyWorker, protocol.Message{AuditList: protocoltest.SignAuditList(h.fixture, busyWorker, items...)})
-	h.deliverMessage(idleWorker, protocol.Message{AuditList: protocoltest.SignAuditList(h.fixture, idleWorker)})
+	h.deliverMessage(busyWorker, protocol.Message{AuditList: protocoltest.SignAuditList(h.fixture, busyWorker, keys, items...)})
+	h.deliverMessage(idleWorker, protocol.Message{AuditList: protocoltest.SignAuditList(h.fixture, idleWorker, keys)})
 	for group := uint8(1); group < ledger.GroupCount; group++ {
-		list := protocoltest.SignAuditList(h.fixture, ledger.ServerID{Group: group, Index: 1}, items...)
+		list := protocoltest.SignAuditList(h.fixture, ledger.ServerID{Group: group, Index: 1}, keys, items...)
 		h.deliverMessage(ledger.ServerID{Group: group}, protocol.Message{AuditBundle: &protocol.AuditBundle{Round: list.Round, Lists: []protocol.AuditList{*list}}})
 	}
 	h.advanceClock(protocol.GetLatestClose(h.fixture.Genesis.Configuration.Parameters))

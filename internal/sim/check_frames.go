@@ -135,14 +135,13 @@ func (s *simulation) checkProbe(p *process, kind node.Kind, round uint64, paddin
 		s.reportViolation(PropertyTraffic, "the probe of %s for round %d is not all zeros", p.machine.name, round)
 	}
 	s.checkSize(p, kind, len(padding), func(c *ledger.Configuration) []int {
-		member, _ := c.FindMemberByName(p.machine.getMemberName())
 		switch {
 		case c.Sequence < p.sentSequence:
 			return nil
 		case kind == protocol.KindLatePart:
 			return []int{submission.GetLateSize(c.Parameters)}
 		}
-		return []int{submission.GetEarlySize(c.Parameters, submission.CountDecoys(submission.Round{LedgerID: s.chain.getTip().LedgerID, Configuration: c, Number: round}, member))}
+		return []int{submission.GetEarlySize(c.Parameters)}
 	})
 }
 
@@ -161,10 +160,10 @@ func (s *simulation) observeMessage(c *socket, body []byte) {
 	switch {
 	case message.AuditBundle != nil:
 		s.rounds.recordBundle(p.machine.group, message.AuditBundle)
-	case message.SumCommitment != nil:
-		s.rounds.getExchange(message.SumCommitment.Round, message.SumCommitment.Transcript).commitments[p.machine.group] = message.SumCommitment.Hash
-	case message.GroupSum != nil:
-		s.rounds.checkSum(p.machine, message.GroupSum)
+	case message.KeyAnnouncement != nil:
+		s.rounds.recordKeys(p.machine.group, message.KeyAnnouncement)
+	case message.SessionStep != nil:
+		s.rounds.checkSessionStep(p, c.remote.group, message.SessionStep)
 	case message.Height != nil:
 		s.votes.checkMessage(p, message.Height)
 		s.interruptOrdering(p.machine)

@@ -6,9 +6,10 @@ import (
 	"slices"
 	"time"
 
+	"meridian.example/meridian/internal/crypto/attempt"
 	"meridian.example/meridian/internal/crypto/dpf"
-	"meridian.example/meridian/internal/crypto/table"
 	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/protocol/combine"
 	"meridian.example/meridian/internal/protocol/submission"
 	"meridian.example/meridian/ledger"
 )
@@ -16,9 +17,17 @@ import (
 // roundChecker sees all three shares of every submission and holds all group
 // keys, so it knows what each member wrote and what each sum consists of.
 type roundChecker struct {
-	sim          *simulation
-	rounds       map[uint64]*roundRecord
-	accumulators map[dpf.Geometry]*dpf.Accumulator
+	sim           *simulation
+	rounds        map[uint64]*roundRecord
+	accumulators  map[dpf.Geometry]*dpf.Accumulator
+	announcedKeys map[announcedRound][]attempt.SessionKey
+	// revealedKeys has the exchange in which a key's aggregator revealed its sum.
+	revealedKeys map[attempt.PublicKey]*sumExchange
+}
+
+type announcedRound struct {
+	sequence, round uint64
+	group           uint8
 }
 
 type roundRecord struct {
@@ -31,7 +40,11 @@ type roundRecord struct {
 	// bundles[g] holds, for each distinct bundle of group g, the submissions that it lists.
 	bundles [ledger.GroupCount][][]*sentSubmission
 	// exchanges has one element for each padding session that has led to a commitment.
-	exchanges []*sumExchange
+	exchanges     []*sumExchange
+	hellos        []hello
+	setupContexts map[sessionID]ledger.Hash
+	// decoys is the latest result of getDecoyShare.
+	decoys decoyTables
 }
 
 // sumExchange is the commitments and sums of one padding session.
@@ -43,19 +56,21 @@ type sumExchange struct {
 
 // groupSum is a sum that has left its group, and what it consists of.
 type groupSum struct {
-	cells    []byte
-	accepted []*sentSubmission
-	// keyBits has, for each decoy of accepted, whether the sum holds the group's own key and the next one.
-	keyBits [][2]int
+	cells      []byte
+	accepted   []*sentSubmission
+	decoyCount int
 }
 
 func newRoundChecker(s *simulation) roundChecker {
-	return roundChecker{sim: s, rounds: map[uint64]*roundRecord{}, accumulators: map[dpf.Geometry]*dpf.Accumulator{}}
+	return roundChecker{
+		sim: s, rounds: map[uint64]*roundRecord{}, accumulators: map[dpf.Geometry]*dpf.Accumulator{},
+		announcedKeys: map[announcedRound][]attempt.SessionKey{}, revealedKeys: map[attempt.PublicKey]*sumExchange{},
+	}
 }
 
 func (c *roundChecker) getRound(round uint64) *roundRecord {
 	if c.rounds[round] == nil {
-		c.rounds[round] = &roundRecord{submissions: map[[32]byte]*sentSubmission{}}
+		c.rounds[round] = &roundRecord{submissions: map[[32]byte]*sentSubmission{}, setupContexts: map[sessionID]ledger.Hash{}}
 	}
 	return c.rounds[round]
 }
@@ -106,10 +121,13 @@ func (r *roundRecord) listAcceptedSets() (sets [][]*sentSubmission) {
 		for _, second := range r.bundles[1] {
 			for _, third := range r.bundles[2] {
 				common := slices.DeleteFunc(slices.Clone(first), func(sent *sentSubmission) bool {
-					return !slices.Contains(second, sent) || !slices.Contains(third, sent)
+					return sent == nil || !slices.Contains(second, sent) || !slices.Contains(third, sent)
 				})
-				if len(common) > 0 {
-					sets = append(sets, listOnePerMember(common)...)
+				// Only the submissions under one set of keys enter a table.
+				for len(common) > 0 {
+					keys := common[0].keys
+					sets = append(sets, listOnePerMember(slices.DeleteFunc(slices.Clone(common), func(sent *sentSubmission) bool { return sent.keys != keys }))...)
+					common = slices.DeleteFunc(common, func(sent *sentSubmission) bool { return sent.keys == keys })
 				}
 			}
 		}
@@ -138,31 +156,42 @@ func countFreeSlots(accepted []*sentSubmission) int {
 }
 
 // checkSum checks a sum that leaves the group of sender.
-func (c *roundChecker) checkSum(sender *machine, message *protocol.GroupSum) {
-	s, group, exchange := c.sim, sender.group, c.getExchange(message.Round, message.Transcript)
-	if slices.Contains(exchange.commitments[:], ledger.Hash{}) || exchange.commitments[group] != message.ComputeCommitment(group).Hash {
-		s.reportViolation(PropertySum, "%s revealed its sum for round %d before all groups had committed, or another one than its own", sender.name, message.Round)
+func (c *roundChecker) checkSum(sender *machine, round uint64, setupContext ledger.Hash, message *combine.Message) {
+	s, group, exchange := c.sim, sender.group, c.getExchange(round, message.Context)
+	if exchange.sums[group] != nil && bytes.Equal(exchange.sums[group].cells, message.Body[saltSize:]) {
+		return // This is the copy for the other peer.
 	}
-	sum := c.decomposeSum(group, message)
+	if slices.Contains(exchange.commitments[:], ledger.Hash{}) || exchange.commitments[group] != computeSumCommitment(group, message) {
+		s.reportViolation(PropertySum, "%s revealed its sum for round %d before all groups had committed, or another one than its own", sender.name, round)
+	}
+	sum := c.getRound(round).decomposeSum(group, setupContext, message.Body[saltSize:])
 	if sum == nil {
-		s.reportViolation(PropertyTable, "the sum of %s for round %d does not cover a whole accepted set", sender.name, message.Round)
+		s.reportViolation(PropertyTable, "the sum of %s for round %d does not cover a whole accepted set", sender.name, round)
 		return
 	}
 	if rosterSize := sum.accepted[0].round.Configuration.CountActiveMembers(); 2*len(sum.accepted) <= rosterSize {
-		s.reportViolation(PropertySum, "the sum of %s for round %d covers %d of %d members", sender.name, message.Round, len(sum.accepted), rosterSize)
+		s.reportViolation(PropertySum, "the sum of %s for round %d covers %d of %d members", sender.name, round, len(sum.accepted), rosterSize)
 	}
 	if countFreeSlots(sum.accepted) < 0 {
-		s.reportViolation(PropertyPadding, "%s revealed its sum for round %d, which has overflowed", sender.name, message.Round)
+		s.reportViolation(PropertyPadding, "%s revealed its sum for round %d, which has overflowed", sender.name, round)
 	}
+	if expected := countFreeSlots(sum.accepted); sum.decoyCount != max(0, expected) {
+		s.reportViolation(PropertyPadding, "the sum of %s for round %d has %d decoys, expected %d", sender.name, round, sum.decoyCount, expected)
+	}
+	keys, isAnnounced := c.findKeys(sum.accepted[0].round, sum.accepted[0].keys)
+	if !isAnnounced || c.revealedKeys[keys[group].PublicKey] != nil {
+		s.reportViolation(PropertyDecryption, "%s revealed a sum for round %d under a key that is unknown, or has served another table", sender.name, round)
+	}
+	c.revealedKeys[keys[group].PublicKey] = exchange
 	for _, sent := range sum.accepted {
 		if sent.isSummed[group] {
-			s.reportViolation(PropertySum, "the share of %s for round %d is in two sums of group %d", sent.getAuthor(), message.Round, group)
+			s.reportViolation(PropertySum, "the share of %s for round %d is in two sums of group %d", sent.getAuthor(), round, group)
 		}
 		sent.isSummed[group] = true
 	}
 	exchange.sums[group] = sum
-	if !slices.Contains(exchange.sums[:], nil) {
-		c.checkDecoys(message.Round, exchange.sums)
+	if slices.ContainsFunc(exchange.sums[:], func(other *groupSum) bool { return other != nil && !slices.Equal(other.accepted, sum.accepted) }) {
+		s.reportViolation(PropertyTable, "the sums of one session of round %d cover different sets", round)
 	}
 }
 
@@ -194,9 +223,11 @@ func (c *roundChecker) findCandidateSet(candidate *protocol.Candidate) []*sentSu
 			continue
 		}
 		accepted := exchange.sums[0].accepted
-		decoded := table.Decode(accepted[0].round.GetTableContext(), sumTables(exchange.sums[0].cells, exchange.sums[1].cells, exchange.sums[2].cells))
-		slices.SortFunc(decoded.Ciphertexts, bytes.Compare)
-		if int(candidate.ParticipantCount) == len(accepted) && slices.EqualFunc(decoded.Ciphertexts, slices.SortedFunc(slices.Values(candidate.Ciphertexts), bytes.Compare), bytes.Equal) {
+		decoded := accepted[0].round.GetFormat().Decode(sumTables(exchange.sums[0].cells, exchange.sums[1].cells, exchange.sums[2].cells))
+		hasSameKeys := accepted[0].keys == attempt.ComputeDigest(accepted[0].round.GetID(), attempt.ListPublicKeys(candidate.Keys))
+		slices.SortFunc(decoded.Attempts, func(a, b attempt.Attempt) int { return bytes.Compare(a[:], b[:]) })
+		if int(candidate.ParticipantCount) == len(accepted) && hasSameKeys && slices.EqualFunc(decoded.Attempts, slices.SortedFunc(slices.Values(candidate.Ciphertexts), bytes.Compare),
+			func(a attempt.Attempt, b []byte) bool { return bytes.Equal(a[:], b) }) {
 			c.sim.countEventIf(decoded.UndecodedCellCount > 0, "round/collision")
 			return accepted
 		}

@@ -9,10 +9,9 @@ import (
 	"unicode/utf8"
 
 	"meridian.example/meridian/internal/config"
+	"meridian.example/meridian/internal/crypto/attempt"
 	"meridian.example/meridian/internal/crypto/count"
 	"meridian.example/meridian/internal/crypto/dpf"
-	"meridian.example/meridian/internal/crypto/envelope"
-	"meridian.example/meridian/internal/crypto/table"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/protocol"
@@ -32,6 +31,7 @@ type sentSubmission struct {
 	// writes[g] is the table of the write's share, or nil if group g got no late part.
 	writes      [ledger.GroupCount][]byte
 	countShares [ledger.GroupCount]count.Sum
+	keys        attempt.Digest
 	// attemptCount is set once all groups have their late parts.
 	attemptCount int
 	isSummed     [ledger.GroupCount]bool
@@ -89,7 +89,7 @@ func (c *roundChecker) addEarlyPart(p *process, group uint8, round submission.Ro
 	p.submission, sent.earlyParts[group] = sent, part
 	sent.shares[group], err = dpf.ParseShare(dpf.Statement{
 		Geometry: round.GetGeometry(), Context: round.GetShareContext(sent.member), Group: int(group),
-		Allowance: round.Configuration.Parameters.WriteCount, DecoyCount: submission.CountDecoys(round, sent.member),
+		Allowance: round.Configuration.Parameters.WriteCount,
 	}, part)
 	return err
 }
@@ -101,7 +101,8 @@ func (c *roundChecker) addLatePart(p *process, group uint8, round submission.Rou
 		return errors.New("the late part has the wrong size, or is not the first one of an early part")
 	}
 	share, proofOffset := sent.shares[group], len(part)-count.ProofSize-count.ShareSize
-	digest, err := share.AttachLate(part[:proofOffset])
+	sent.keys = attempt.Digest(part[proofOffset-len(sent.keys):])
+	digest, err := share.AttachLate(part[:proofOffset-len(sent.keys)])
 	if err != nil {
 		return err
 	}
@@ -115,7 +116,7 @@ func (c *roundChecker) addLatePart(p *process, group uint8, round submission.Rou
 		accumulator.RemoveEarly(share) // This is AddEarly without the audit.
 		accumulator.AddLate([]*dpf.Share{share})
 	})
-	c.getRound(round.Number).submissions[ledger.ComputeHash("submission/digest", digest[:], proof[:])] = sent
+	c.getRound(round.Number).submissions[ledger.ComputeHash("submission/digest", digest[:], sent.keys[:], proof[:])] = sent
 	if !slices.ContainsFunc(sent.writes[:], func(cells []byte) bool { return cells == nil }) {
 		return c.checkWrite(p, sent)
 	}
@@ -124,14 +125,22 @@ func (c *roundChecker) addLatePart(p *process, group uint8, round submission.Rou
 
 // checkWrite checks the attempts and the count of a submission that all groups got.
 func (c *roundChecker) checkWrite(p *process, sent *sentSubmission) (err error) {
-	decoded := table.Decode(sent.round.GetTableContext(), sumTables(sent.writes[:]...))
+	decoded := sent.round.GetFormat().Decode(sumTables(sent.writes[:]...))
 	sent.attemptCount, err = count.Reconstruct(sent.countShares)
 	// Attempts that stay undecoded have collided with each other, and cannot be saved.
-	if hiddenCount := sent.attemptCount - len(decoded.Ciphertexts); hiddenCount < 0 || (hiddenCount > 0) != (decoded.UndecodedCellCount > 0) {
-		c.sim.reportViolation(PropertyPadding, "%s claims %d attempts in round %d, and wrote %d", p.machine.name, sent.attemptCount, sent.round.Number, len(decoded.Ciphertexts))
+	if hiddenCount := sent.attemptCount - len(decoded.Attempts); hiddenCount < 0 || (hiddenCount > 0) != (decoded.UndecodedCellCount > 0) {
+		c.sim.reportViolation(PropertyPadding, "%s claims %d attempts in round %d, and wrote %d", p.machine.name, sent.attemptCount, sent.round.Number, len(decoded.Attempts))
 	}
-	for _, ciphertext := range decoded.Ciphertexts {
-		c.checkAttempt(p, sent.round.Configuration, sent.round.Number, ciphertext)
+	if len(decoded.Attempts) == 0 {
+		return err
+	}
+	keys, isAnnounced := c.findKeys(sent.round, sent.keys)
+	if !isAnnounced {
+		c.sim.reportViolation(PropertyDecryption, "%s encrypted for round %d under keys that no replica has announced", p.machine.name, sent.round.Number)
+		return err
+	}
+	for _, entry := range c.sim.decryptAttempts(sent.round, keys, decoded.Attempts) {
+		c.checkAttempt(p, sent.round.Number, entry)
 	}
 	return err
 }
@@ -144,12 +153,19 @@ func sumTables(tables ...[]byte) []byte {
 	return sum
 }
 
-// decryptAttempts returns the entries of ciphertexts, with the keys of all groups.
-func (s *simulation) decryptAttempts(configuration *ledger.Configuration, round uint64, ciphertexts ...[]byte) (entries []ledger.Entry) {
-	batch := must.Get(envelope.NewBatch(envelope.Context{LedgerID: s.chain.getTip().LedgerID, Round: round, Key: configuration.JointKey()}, ciphertexts))
-	for group, keys := range s.operator.groupKeys {
-		keyring := config.Keyring{GroupKeys: keys}
-		must.Get(batch.CreateShares(group, keyring.FindGroupKey(configuration.Groups[group].EncryptionKey)))
+func newBatch(round submission.Round, keys [ledger.GroupCount]attempt.SessionKey, attempts []attempt.Attempt) *attempt.Batch {
+	return attempt.NewBatch(must.Get(attempt.NewContext(round.GetID(), attempt.ListPublicKeys(keys))), attempts)
+}
+
+// decryptAttempts returns the entries of attempts, with the secrets of all groups.
+func (s *simulation) decryptAttempts(round submission.Round, keys [ledger.GroupCount]attempt.SessionKey, attempts []attempt.Attempt) (entries []ledger.Entry) {
+	if len(attempts) == 0 {
+		return nil
+	}
+	batch := newBatch(round, keys, attempts)
+	for group, groupKeys := range s.operator.groupKeys {
+		keyring := config.Keyring{GroupKeys: groupKeys}
+		must.Get(batch.CreateShares(group, must.Get(keyring.FindGroupKey(round.Configuration.Groups[group].EncryptionKey).MarshalBinary()), keys[group].Nonce))
 	}
 	for _, plaintext := range batch.Decrypt() {
 		entries = append(entries, ledger.Entry{PublicKey: plaintext.PublicKey, Payload: plaintext.Payload})
@@ -162,9 +178,8 @@ func isDecoy(entry ledger.Entry) bool {
 	return len(entry.Payload) == ledger.MaxPayloadSize && !utf8.Valid(entry.Payload)
 }
 
-func (c *roundChecker) checkAttempt(p *process, configuration *ledger.Configuration, round uint64, ciphertext []byte) {
+func (c *roundChecker) checkAttempt(p *process, round uint64, entry ledger.Entry) {
 	s, tip := c.sim, c.sim.chain.getTip()
-	entry := s.decryptAttempts(configuration, round, ciphertext)[0]
 	r := s.chain.findRequest(entry)
 	if r == nil && isDecoy(entry) {
 		s.countEvent("round/decoy of a member")
@@ -181,7 +196,6 @@ func (c *roundChecker) checkAttempt(p *process, configuration *ledger.Configurat
 	case p.startTip.Height > 0 && tip.Round < s.chain.windowEnds[p.startTip.Height]:
 		s.reportViolation(PropertyRetry, "request %s was sent at the chain's round %d, within the attempt window of round %d, at which its process started", r.name, tip.Round, p.startTip.Round)
 	case r.attemptRound > tip.Round:
-		// This holds across configurations too: a ciphertext names only its round and the joint key.
 		s.reportViolation(PropertyRetry, "request %s was sent for round %d while its attempt of round %d is above the chain's round %d", r.name, round, r.attemptRound, tip.Round)
 	}
 	s.logf("attempt of %s for round %d", r.name, round)

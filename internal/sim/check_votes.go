@@ -6,10 +6,11 @@ import (
 	"slices"
 
 	"meridian.example/meridian/internal/codec"
-	"meridian.example/meridian/internal/crypto/envelope"
+	"meridian.example/meridian/internal/crypto/attempt"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/protocol/consensus"
+	"meridian.example/meridian/internal/protocol/submission"
 	"meridian.example/meridian/ledger"
 )
 
@@ -37,7 +38,7 @@ type voteKey struct {
 type decision struct {
 	valueHash ledger.Hash
 	candidate *protocol.Candidate
-	batch     *envelope.Batch
+	batch     *attempt.Batch
 }
 
 // position orders the consensus states of a replica.
@@ -194,8 +195,18 @@ func (c *voteChecker) checkDecision(key voteKey, valueHash ledger.Hash) {
 	}
 	s.countEventIf(key.View > 0, "consensus/decision after a view change")
 	candidate := c.candidates[valueHash]
-	encryption := envelope.Context{LedgerID: tip.LedgerID, Round: candidate.Round, Key: tip.Configuration.JointKey()}
-	c.decisions[key.Height] = &decision{valueHash, candidate, must.Get(envelope.NewBatch(encryption, candidate.Ciphertexts))}
+	c.decisions[key.Height] = &decision{valueHash, candidate, newBatch(getSubmissionRound(tip, candidate), candidate.Keys, listAttempts(candidate))}
+}
+
+func getSubmissionRound(tip ledger.Tip, candidate *protocol.Candidate) submission.Round {
+	return submission.Round{LedgerID: tip.LedgerID, Configuration: tip.Configuration, Number: candidate.Round}
+}
+
+func listAttempts(candidate *protocol.Candidate) (attempts []attempt.Attempt) {
+	for _, ciphertext := range candidate.Ciphertexts {
+		attempts = append(attempts, attempt.Attempt(ciphertext))
+	}
+	return attempts
 }
 
 // checkBlock checks that a certified block has exactly the entries of the decided attempts.
@@ -205,7 +216,7 @@ func (c *voteChecker) checkBlock(block *ledger.Block) {
 		c.sim.reportViolation(PropertyAgreement, "block %d has round %d, which was not decided", block.Header.Height, block.Header.Round)
 		return
 	}
-	expected := c.sim.decryptAttempts(c.sim.chain.tips[block.Header.Height-1].Configuration, block.Header.Round, decided.candidate.Ciphertexts...)
+	expected := c.sim.decryptAttempts(getSubmissionRound(c.sim.chain.tips[block.Header.Height-1], decided.candidate), decided.candidate.Keys, listAttempts(decided.candidate))
 	if !slices.EqualFunc(expected, block.Entries, func(a, b ledger.Entry) bool { return a.ID() == b.ID() }) {
 		c.sim.reportViolation(PropertyTable, "the %d entries of block %d differ from its %d attempts", len(block.Entries), block.Header.Height, len(decided.candidate.Ciphertexts))
 	}

@@ -10,7 +10,7 @@ import (
 // stepNames are the steps of a round before ordering, each named after its message.
 var stepNames = []string{
 	"early part", "late part", "list", "bundle", "verdict", "count sum", "hello", "setup", "opening", "labels", "output",
-	"selection", "worker table", "commitment", "group sum", "endorsement",
+	"keys", "decoy step 0", "decoy step 5", "worker table", "commitment", "sum", "endorsement",
 }
 
 // getStepName returns an element of stepNames, or "" for any other message.
@@ -24,16 +24,12 @@ func getStepName(m *protocol.Message) string {
 		return "verdict"
 	case m.CountSum != nil:
 		return "count sum"
-	case m.PaddingStep != nil:
-		return m.PaddingStep.Message.Step.String()
-	case m.Selection != nil:
-		return "selection"
+	case m.SessionStep != nil:
+		return m.SessionStep.Message.Step.String()
+	case m.KeyAnnouncement != nil:
+		return "keys"
 	case m.WorkerTable != nil:
 		return "worker table"
-	case m.SumCommitment != nil:
-		return "commitment"
-	case m.GroupSum != nil:
-		return "group sum"
 	case m.Endorsement != nil:
 		return "endorsement"
 	}

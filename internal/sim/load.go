@@ -115,7 +115,7 @@ func (s *simulation) buildLoadCluster(scenario loadScenario) {
 func (s *simulation) buildLoadClusterWith(scenario loadScenario, parameters ledger.Parameters) {
 	s.buildCluster(ledgertest.Options{Seed: s.options.Seed, ReplicaCount: scenario.replicaCount, MemberCount: scenario.memberCount, Parameters: parameters})
 	s.network = network{maxDelay: time.Millisecond, maxQueuedFrames: transport.MaxQueuedFrames, hasPackets: true, isScaled: scenario.memberCount == scaledMemberCount}
-	submissionSize := submission.GetEarlySize(parameters, submission.GetMaxDecoyCount(s.fixture.Genesis.Configuration)) + submission.GetLateSize(parameters)
+	submissionSize := submission.GetEarlySize(parameters) + submission.GetLateSize(parameters)
 	inputRate := float64(scenario.memberCount*submissionSize) / float64(scenario.replicaCount-1)
 	for _, m := range s.listByRole(RoleReplica) {
 		m.declaredRate, m.processor.rate = realLinkRate, realProcessorRate

@@ -95,22 +95,22 @@ var otherMutations = []mutation{
 		"internal/member/mailbox/view.go", "protocol.GetAttemptWindowEnd(", "1e6+$0",
 	)),
 	newMutation("aggregator ignores min_participants", PropertySum, testutil.ReplaceSource(
-		"internal/server/aggregator/bundle.go", "acceptedCount < a.Configuration.MinParticipants()", "acceptedCount < 1",
+		"internal/server/aggregator/bundle.go", "acceptedCount >= a.Configuration.MinParticipants()", "acceptedCount >= 1",
 	)),
 	newMutation("aggregator sends a partial sum", PropertyTable, testutil.ReplaceSource(
-		"internal/server/aggregator/sum.go", "removeServer(&e.missingTables, sender)", "e.missingTables = nil",
+		"internal/server/aggregator/session.go", "removeServer(&r.missingTables, sender)", "r.missingTables = nil",
 	)),
 	newMutation("worker keeps excluded shares", PropertyTable, testutil.ReplaceSource(
 		"internal/protocol/submission/release.go", "accumulator.RemoveEarly(share)", "_ = share",
 	)),
 	newMutation("aggregator reveals its sum first", PropertySum, testutil.ReplaceSource(
-		"internal/server/aggregator/sum.go", " || !r.hasCommitted(peers[1])", "",
+		"internal/protocol/combine/stages.go", "{step: StepCommitment,", "{step: noStep,",
 	)),
 	newMutation("aggregator opens an overflowed table", PropertyPadding, testutil.ReplaceSource(
-		"internal/server/aggregator/padding.go", "if result.IsOverflow {", "if false {",
+		"internal/protocol/combine/select.go", "if isOverflow {", "if false {",
 	)),
 	newMutation("aggregator selects no decoy", PropertyPadding, testutil.ReplaceSource(
-		"internal/server/aggregator/padding.go", "range result.Decoys", "range result.Decoys[:0]",
+		"internal/crypto/selection/bundles.go", "c.addAND(output, isOverflow)", "output",
 	)),
 	newMutation("member claims no attempt", PropertyPadding, testutil.ReplaceSource(
 		"internal/protocol/submission/prepared.go", "count.Prove(digest[:], usedCount,", "count.Prove(digest[:], 0,",

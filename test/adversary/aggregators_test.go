@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"meridian.example/meridian/internal/crypto/count"
-	"meridian.example/meridian/internal/crypto/table"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/testutil"
@@ -18,8 +17,9 @@ import (
 
 // The network makes the honest group elect a second aggregator before the first one's verdicts
 // arrive, and two groups show that one a set without the target. Two count sums or tables
-// of the target's worker would differ by the target's share.
-func TestWorkerWithTwoAggregatorsReleasesItsSharesOnce(t *testing.T) {
+// of the target's worker would differ by the target's share. The lists name the first aggregator's
+// key, so the second one's verdict is void, and the worker accepts no other after it.
+func TestWorkerWithTwoAggregatorsReleasesNoShare(t *testing.T) {
 	runRoles(t, func(t *testing.T, c *coalition) {
 		group := ledger.GroupCount - c.servers[0].Group - c.servers[len(c.servers)-1].Group
 		first, second, worker := ledger.ServerID{Group: group}, ledger.ServerID{Group: group, Index: 1}, ledger.ServerID{Group: group, Index: 2}
@@ -41,17 +41,13 @@ func TestWorkerWithTwoAggregatorsReleasesItsSharesOnce(t *testing.T) {
 		})
 		acceptedHashes := map[ledger.Hash]bool{}
 		c.FilterReceived(func(f *lockstep.Frame) {
-			if f.Verdict != nil && f.Verdict.Round == round && f.To.Server == worker && !f.Verdict.IsVoid {
+			if f.Verdict != nil && f.Verdict.Round == round && f.To.Server == worker {
 				acceptedHashes[f.Verdict.AcceptedHash] = true
-				// Each aggregator then asks twice for the table, as if its session had finished.
-				for range 2 {
-					c.SendMessage(f.From.Server, worker, protocol.Message{Selection: &protocol.Selection{Round: round, AcceptedHash: f.Verdict.AcceptedHash}})
-				}
 			}
 		})
 		c.SubmitEntry(c.target)
 		c.RunRounds(1)
-		if expected := map[string]int{"AuditList": 2, "CountSum": 1, "WorkerTable": 1}; len(acceptedHashes) != 2 || !maps.Equal(counts, expected) {
+		if expected := map[string]int{"AuditList": 2}; len(acceptedHashes) != 2 || !maps.Equal(counts, expected) {
 			t.Errorf("the worker got %d accepted sets and sent %v, expected 2 and %v", len(acceptedHashes), counts, expected)
 		}
 		c.CheckLedger()
@@ -65,15 +61,11 @@ func TestThreeAggregatorsReadOneMembersWrites(t *testing.T) {
 	const entryCount = 3
 	c := startCoalition(t, role{servers: []ledger.ServerID{{}, {Group: 1}, {Group: 2}}, target: oneWorker.target})
 	var sums [ledger.GroupCount]count.Sum
-	context := c.GetTableContext(c.GetRound() + 1)
-	cells := make([]byte, context.Geometry.TableSize())
+	format := c.GetFormat(c.GetRound() + 1)
+	cells := make([]byte, format.GetTableSize())
 	c.rewriteSent(func(f *lockstep.Frame) bool {
-		switch {
-		case int(f.To.Server.Index) != c.target:
-		case f.Verdict != nil:
+		if f.Verdict != nil && int(f.To.Server.Index) == c.target {
 			clear(f.Verdict.Outcomes[1:])
-		case f.Selection != nil:
-			f.Selection.IsVoid, f.Selection.Terms = false, nil
 		}
 		return f.Verdict != nil
 	})
@@ -91,7 +83,7 @@ func TestThreeAggregatorsReadOneMembersWrites(t *testing.T) {
 	c.RunRounds(1)
 	c.stopDeviating()
 	testutil.RequireEqual(t, "count that the aggregators read", must.Get(count.Reconstruct(sums)), entryCount)
-	testutil.RequireEqual(t, "ciphertexts that the aggregators read", len(table.Decode(context, cells).Ciphertexts), entryCount)
+	testutil.RequireEqual(t, "ciphertexts that the aggregators read", len(format.Decode(cells).Attempts), entryCount)
 	for index, m := range c.Members {
 		testutil.RequireEqual(t, fmt.Sprint("alarms of member ", index), len(m.GetHealth().Alarms), 0)
 	}

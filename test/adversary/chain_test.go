@@ -3,19 +3,17 @@ package adversary
 import (
 	"crypto/ed25519"
 	"crypto/sha256"
-	"crypto/subtle"
 	"encoding/binary"
-	mathrand "math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"meridian.example/meridian/internal/codec"
-	"meridian.example/meridian/internal/crypto/dpf"
-	"meridian.example/meridian/internal/crypto/envelope"
-	"meridian.example/meridian/internal/crypto/table"
+	"meridian.example/meridian/internal/crypto/attempt"
+	"meridian.example/meridian/internal/crypto/cell"
 	"meridian.example/meridian/internal/member/private/writer"
 	"meridian.example/meridian/internal/member/public"
+	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/protocol/consensus"
 	"meridian.example/meridian/ledger"
@@ -119,18 +117,15 @@ func TestEquivocatingProposerCannotForkChain(t *testing.T) {
 
 // injectCiphertexts runs one round in which server 0/1 adds ciphertexts to its table.
 func (c *coalition) injectCiphertexts(ciphertexts ...[]byte) {
-	context := c.GetTableContext(c.GetRound() + 1)
+	round := c.GetRound() + 1
+	format := c.GetFormat(round)
 	c.rewriteSent(func(frame *lockstep.Frame) bool {
-		if frame.WorkerTable == nil || frame.WorkerTable.Round != context.Round || frame.From.Server != oneWorker.servers[0] {
+		if frame.WorkerTable == nil || frame.WorkerTable.Round != round || frame.From.Server != oneWorker.servers[0] {
 			return false
 		}
 		for _, ciphertext := range ciphertexts {
-			slot := table.GenerateSlot(context.Geometry, mathrand.NewChaCha8(sha256.Sum256(ciphertext)))
-			value := table.EncodeCell(context, slot, ciphertext)
-			for projection := range context.Geometry.ProjectionCount {
-				cell := frame.WorkerTable.Cells[(projection*context.Geometry.CellCount+int(slot[projection]))*dpf.CellSize:]
-				subtle.XORBytes(cell, cell, value[:])
-			}
+			digest := sha256.Sum256(ciphertext)
+			addValue(format, frame.WorkerTable.Cells, format.Encode((*attempt.Attempt)(ciphertext), cell.Slot(binary.LittleEndian.Uint64(digest[:]))))
 		}
 		return true
 	})
@@ -146,20 +141,23 @@ func TestReplayedCiphertextsAndEntriesAreDropped(t *testing.T) {
 		_, ownKey, err := ed25519.GenerateKey(c.Random)
 		c.Require(err)
 		encryptEntry := func(key ed25519.PrivateKey) []byte {
-			ciphertext, err := envelope.Encrypt(c.GetEnvelopeContext(c.GetRound()+1), key, saved.Payload, c.Random)
-			c.Require(err)
-			return ciphertext
+			encrypted := must.Get(attempt.NewEncrypter(c.GetAttemptContext(c.GetRound()+1)).Encrypt(key, saved.Payload, c.Random))
+			return encrypted[:]
 		}
 		checkRound := func(description string, expectedBatchSize, expectedEntryCount int, ciphertexts ...[]byte) {
 			c.SubmitEntry(c.target)
 			c.injectCiphertexts(ciphertexts...)
 			batchSize, block := len(d.decodeCandidate(c.GetRound()).Ciphertexts)-attemptCount, c.ReadLatestBlock()
+			if slices.ContainsFunc(block.Entries, func(entry ledger.Entry) bool { return entry.PublicKey == saved.PublicKey }) {
+				t.Errorf("%s: the block has the key of the saved entry", description)
+			}
 			if entryCount := len(block.Entries) - attemptCount; block.Header.Round != c.GetRound() || batchSize != expectedBatchSize || entryCount != expectedEntryCount {
 				t.Errorf("%s: %d injected ciphertexts were ordered and %d saved, expected %d and %d", description, batchSize, entryCount, expectedBatchSize, expectedEntryCount)
 			}
 		}
-		checkRound("ciphertext of an earlier round", 0, 0, savedCiphertext)
-		checkRound("saved entry without its private key", 1, 0, encryptEntry(slices.Concat(ownKey.Seed(), saved.PublicKey[:])))
+		// Every attempt is valid, so the first two become entries with keys that nobody knows.
+		checkRound("ciphertext of an earlier round", 1, 1, savedCiphertext)
+		checkRound("saved entry without its private key", 1, 1, encryptEntry(slices.Concat(make([]byte, ed25519.SeedSize), saved.PublicKey[:])))
 		checkRound("own entry twice in one round", 2, 1, encryptEntry(ownKey), encryptEntry(ownKey))
 		checkRound("own entry again in a later round", 1, 0, encryptEntry(ownKey))
 		c.stopDeviating()

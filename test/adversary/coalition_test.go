@@ -160,10 +160,11 @@ func listItems(list *protocol.AuditList) (items []protocol.AuditItem) {
 func (c *coalition) computeItems(id lockstep.SubmissionID, group uint8, parts dishonest.Parts) []protocol.AuditItem {
 	collection, member := submission.NewCollector(group).NewCollection(c.GetSubmissionRound(id.Round)), uint32(id.Member)
 	defer collection.Erase()
-	if collection.AddEarly(member, ledger.MaxWriteCount, parts.Early[group], nil) != nil || collection.AddLate(member, parts.Late[group], nil) != nil {
+	if collection.AddEarly(member, ledger.DefaultWriteCount, parts.Early[group], nil) != nil || collection.AddLate(member, parts.Late[group], nil) != nil {
 		return nil
 	}
-	return []protocol.AuditItem{protocol.AuditItem(collection.Close()[0])}
+	items, _ := collection.Close(c.GetAttemptContext(id.Round).GetDigest())
+	return []protocol.AuditItem{protocol.AuditItem(items[0])}
 }
 
 // findTargetIndex returns the index of the target's item, or -1. list may be nil.

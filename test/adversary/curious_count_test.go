@@ -9,19 +9,19 @@ import (
 	"testing"
 
 	"meridian.example/meridian/internal/codec"
+	"meridian.example/meridian/internal/crypto/cell"
 	"meridian.example/meridian/internal/crypto/count"
-	"meridian.example/meridian/internal/crypto/table"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/protocol"
-	"meridian.example/meridian/internal/protocol/padding"
+	"meridian.example/meridian/internal/protocol/combine"
 	"meridian.example/meridian/ledger"
 	"meridian.example/meridian/test/internal/lockstep"
 )
 
-// getMessageName returns the name of the field of m that is set, or that of its padding step.
+// getMessageName returns the name of the field of m that is set, or that of its session step.
 func getMessageName(m *protocol.Message) string {
-	if m.PaddingStep != nil {
-		return m.PaddingStep.Message.Step.String()
+	if m.SessionStep != nil {
+		return m.SessionStep.Message.Step.String()
 	}
 	for field, value := range reflect.ValueOf(*m).Fields() {
 		if !value.IsNil() {
@@ -31,18 +31,18 @@ func getMessageName(m *protocol.Message) string {
 	return ""
 }
 
-func (m *roundMessages) findStep(step padding.Step, from, to uint8) *padding.Message {
+func (m *roundMessages) findStep(step combine.Step, from, to uint8) *combine.Message {
 	return &m.frames[slices.IndexFunc(m.frames, func(f *lockstep.Frame) bool {
-		return f.PaddingStep != nil && f.PaddingStep.Message.Step == step && f.From.Server.Group == from && f.To.Server.Group == to
-	})].PaddingStep.Message
+		return f.SessionStep != nil && f.SessionStep.Message.Step == step && f.From.Server.Group == from && f.To.Server.Group == to
+	})].SessionStep.Message
 }
 
 // deriveMask returns the low bits of the mask that the two groups other than outsider share.
 func (m *roundMessages) deriveMask(outsider uint8) uint64 {
 	pair := slices.Delete([]uint8{0, 1, 2}, int(outsider), int(outsider)+1)
-	context := m.findStep(padding.StepSetup, pair[0], pair[1]).Context
-	first, second := m.findStep(padding.StepHello, pair[0], pair[1]), m.findStep(padding.StepHello, pair[1], pair[0])
-	mask := count.DeriveMask(ledger.ComputeHash("padding/pair-seed", context[:], first.Body[32:], second.Body[32:]))
+	context := m.findStep(combine.StepSetup, pair[0], pair[1]).Context
+	first, second := m.findStep(combine.StepHello, pair[0], pair[1]), m.findStep(combine.StepHello, pair[1], pair[0])
+	mask := count.DeriveMask(ledger.ComputeHash("combine/pair-seed", context[:], first.Body[32:], second.Body[32:]))
 	return mask.GetLowBits()
 }
 
@@ -56,15 +56,24 @@ type countView struct {
 }
 
 func (m *roundMessages) newCountView(group uint8) countView {
-	total := sumShareValues(m.findStep(padding.StepOpening, 0, 1).Body, m.findStep(padding.StepOpening, 1, 2).Body, m.findStep(padding.StepOpening, 2, 0).Body)
+	total := sumShareValues(m.findStep(combine.StepOpening, 0, 1).Body, m.findStep(combine.StepOpening, 1, 2).Body, m.findStep(combine.StepOpening, 2, 0).Body)
 	return countView{m, group, m.table, total - m.deriveMask((group+1)%ledger.GroupCount) - m.deriveMask((group+2)%ledger.GroupCount)}
+}
+
+func countEmptyCells(table []byte) (emptyCount int) {
+	for value := range slices.Chunk(table, cell.Size) {
+		if slices.Max(value) == 0 {
+			emptyCount++
+		}
+	}
+	return emptyCount
 }
 
 func (s sample) addCountView(view countView) {
 	s.labels.addValue("real count", float64(view.realCount))
-	decoded := table.Decode(view.context, slices.Clone(view.table))
-	s.features.addValue("attempt count", float64(len(decoded.Ciphertexts)))
-	s.features.addValue("empty cell count", float64(decoded.EmptyCellCount))
+	decoded := view.format.Decode(slices.Clone(view.table))
+	s.features.addValue("attempt count", float64(len(decoded.Attempts)))
+	s.features.addValue("empty cell count", float64(countEmptyCells(view.table)))
 	s.features.addValue("block size", float64(len(must.Get(view.block.MarshalBinary()))))
 	s.features.addValue("masked count", float64(byte(view.maskedCount)))
 
@@ -76,13 +85,6 @@ func (s sample) addCountView(view countView) {
 		name, encoded := fmt.Sprint(getMessageName(&frame.Message), " of group ", frame.From.Server.Group), codec.Marshal(&frame.Message)
 		received.addValue("size of "+name, float64(len(encoded)))
 		received.addBitCount("bits of "+name, encoded...)
-		if frame.Selection != nil {
-			for _, term := range frame.Selection.Terms {
-				received.addFlag("own keys", term.AddsOwnKey)
-				received.addFlag("next keys", term.AddsNextKey)
-				received.addFlag("single keys", term.AddsOwnKey != term.AddsNextKey)
-			}
-		}
 	}
 	for name, values := range received {
 		sum := 0.0
@@ -121,7 +123,7 @@ func checkRealCountIsHidden(t *testing.T, rounds []*roundMessages) {
 		for _, round := range rounds {
 			mask := round.deriveMask(group)
 			if round.newCountView(group).maskedCount-mask != uint64(round.realCount) || isSeen[mask] {
-				t.Fatalf("the total of round %d is not its real count plus three fresh masks", round.context.Round)
+				t.Fatalf("the total of round %d is not its real count plus three fresh masks", round.round)
 			}
 			isSeen[mask] = true
 		}
@@ -131,39 +133,17 @@ func checkRealCountIsHidden(t *testing.T, rounds []*roundMessages) {
 	checkScores(t, "planted: no third mask", computeCountScores(rounds, 1, func(v *countView) { v.maskedCount -= v.deriveMask(1) }), "real count from masked count", true)
 }
 
-// A group that found the cells of a decoy from its two keys could count the decoys in the table.
-func checkDecoysAreHidden(t *testing.T, recorded transcript) {
-	computeScores := func(group int, plant func(*observation)) map[string]float64 {
-		s, scores := newSample(), map[string]float64{}
-		for _, round := range recorded {
-			var decoy observation
-			for index, view := range round[0].views {
-				decoy.views[index] = view.splitFirstDecoy()[0]
-			}
-			decoy.views[(group+1)%ledger.GroupCount] = round[0].views[group].splitFirstDecoy()[1]
-			plant(&decoy)
-			s.addCells(&decoy, [2]groupView{decoy.views[group], decoy.views[(group+1)%ledger.GroupCount]})
-		}
-		s.addScores(scores)
-		return scores
-	}
-	for group := range ledger.GroupCount {
-		checkScores(t, fmt.Sprint("group ", group), computeScores(group, func(*observation) {}), "target cell", false)
-	}
-	checkScores(t, "planted: "+plantedLeaks[0].name, computeScores(0, plantedLeaks[0].plant), plantedLeaks[0].expectedFinding, true)
-}
-
 // checkTables checks that each table is the XOR of the members' writes and of K - n other attempts.
 func checkTables(t *testing.T, rounds []*roundMessages) {
 	for _, round := range rounds {
 		cells := make([]byte, len(round.table))
 		subtle.XORBytes(cells, round.table, round.realTable)
-		decoded := table.Decode(round.context, cells)
+		decoded := round.format.Decode(cells)
 		// Each undecoded cell holds at least two attempts, and each attempt is in two cells.
-		missingCount := transcriptAttemptCount - round.realCount - len(decoded.Ciphertexts)
+		missingCount := transcriptAttemptCount - round.realCount - len(decoded.Attempts)
 		if missingCount < decoded.UndecodedCellCount || missingCount > 2*decoded.UndecodedCellCount {
 			t.Fatalf("round %d has %d writes, %d decoys and %d undecoded cells, expected %d attempts",
-				round.context.Round, round.realCount, len(decoded.Ciphertexts), decoded.UndecodedCellCount, transcriptAttemptCount)
+				round.round, round.realCount, len(decoded.Attempts), decoded.UndecodedCellCount, transcriptAttemptCount)
 		}
 	}
 }

@@ -80,7 +80,7 @@ func (s sample) addCells(o *observation, views [2]groupView) {
 	first, second := views[0], views[1]
 	for cell := range first.controls {
 		s.labels.addFlag("target cell", o.isTarget(cell))
-		s.labels.addFlag("cell with an entry", slices.ContainsFunc(o.attempts, func(a attempt) bool { return slices.Contains(a.cells, cell) }))
+		s.labels.addFlag("cell with an entry", slices.ContainsFunc(o.attempts, func(a position) bool { return slices.Contains(a.cells, cell) }))
 		for pattern, name := range []string{"equal seeds 0,0", "equal seeds 0,1", "equal seeds 1,0", "equal seeds 1,1"} {
 			s.features.addFlag(name, bytes.Equal(first.getSeed(cell, pattern/2), second.getSeed(cell, pattern%2)))
 		}
@@ -109,7 +109,7 @@ func (s sample) addSubmission(views [2]groupView, honestItem protocol.AuditItem)
 		s.features.addValue(prefix+"point count", float64(view.header[dishonest.PointCountOffset]))
 		for name, field := range map[string][]byte{
 			"commitments": view.commitments, "audit words": view.auditWords, "early words": view.earlyWords, "late words": view.lateWords,
-			"early digest": view.earlyDigest, "count proof": view.countProof, "count share": view.countShare, "decoys": view.decoys,
+			"early digest": view.earlyDigest, "count proof": view.countProof, "count share": view.countShare, "keys": view.keys,
 			"salt": view.salt, "seeds": view.pairs, "controls": view.controls,
 		} {
 			s.features.addBitCount(prefix+name, field...)
@@ -119,7 +119,7 @@ func (s sample) addSubmission(views [2]groupView, honestItem protocol.AuditItem)
 
 // addPairs adds every pair of a round's ciphertexts, once per projection.
 func (s sample) addPairs(round []*observation) {
-	var attempts []attempt
+	var attempts []position
 	var authors []*observation
 	for _, o := range round {
 		attempts, authors = append(attempts, o.attempts...), append(authors, slices.Repeat([]*observation{o}, len(o.attempts))...)
@@ -164,8 +164,8 @@ func (t transcript) computeScores(honest int) map[string]float64 {
 
 // generateGuessableShares returns the shares of a generator that is seeded by the round.
 func generateGuessableShares(context dpf.Context) (fields [ledger.GroupCount]shareFields) {
-	parts := dpf.NewParts(transcriptGeometry, 0)
-	must.Succeed(dpf.Generate(transcriptGeometry, context, []dpf.Slot{{}}, nil, rand.NewChaCha8([32]byte{byte(context.Round)}), parts))
+	parts := dpf.NewParts(transcriptGeometry)
+	must.Succeed(dpf.Generate(transcriptGeometry, context, []dpf.Slot{{}}, rand.NewChaCha8([32]byte{byte(context.Round)}), parts))
 	for group := range fields {
 		fields[group] = splitShare(group, parts.Early[group], parts.Late)
 	}
@@ -261,7 +261,6 @@ func TestCuriousServers(t *testing.T) {
 	t.Parallel()
 	recorded, rounds := recordTranscript(t)
 	t.Run("two groups learn no author", func(t *testing.T) { checkAuthorsAreHidden(t, recorded) })
-	t.Run("one group locates no decoy", func(t *testing.T) { checkDecoysAreHidden(t, recorded) })
 	t.Run("one group learns no real count", func(t *testing.T) { checkRealCountIsHidden(t, rounds) })
 	t.Run("tables hold the writes and decoys", func(t *testing.T) { checkTables(t, rounds) })
 }

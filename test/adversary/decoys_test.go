@@ -9,7 +9,6 @@ import (
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/protocol/admission"
-	"meridian.example/meridian/internal/protocol/submission"
 	"meridian.example/meridian/internal/server/telemetry"
 	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/ledger"
@@ -17,8 +16,8 @@ import (
 	"meridian.example/meridian/test/internal/lockstep"
 )
 
-// Otherwise the network could switch the padding off by withholding blocks from the suppliers.
-func TestSuppliersIgnoreAttemptWindowAndBarrier(t *testing.T) {
+// Otherwise the network could switch the padding off by withholding blocks from the members.
+func TestTablesArePaddedOutsideAttemptWindowAndBarrier(t *testing.T) {
 	t.Parallel()
 	c := startCoalition(t, role{})
 	c.FilterSent(func(f *lockstep.Frame) {
@@ -46,33 +45,7 @@ func TestSuppliersIgnoreAttemptWindowAndBarrier(t *testing.T) {
 	checkRounds(2)
 }
 
-// A group that excludes suppliers, but fewer than half of the members, cannot shorten a table.
-func TestExcludedSuppliersVoidTheRoundBeforeAnySum(t *testing.T) {
-	t.Parallel()
-	const rosterSize, scheduledCount, requiredCount = 52, 5 * attemptCount, 2 * attemptCount
-	c := newCoalition(t, role{}, lockstep.Start(t, lockstep.Options{MemberCount: rosterSize}))
-	excludedCount, releasedCount := 0, 0
-	rejectMembers(c, func(member int) bool {
-		suppliers := submission.ListSuppliers(c.GetSubmissionRound(c.GetRound()))
-		return slices.ContainsFunc(suppliers[:excludedCount], func(s submission.Supplier) bool { return int(s.Member) == member })
-	})
-	c.FilterSent(func(f *lockstep.Frame) {
-		if f.CountSum != nil || f.WorkerTable != nil || f.GroupSum != nil || getMessageName(&f.Message) == "opening" {
-			releasedCount++
-		}
-	})
-	c.role, excludedCount = eachGroup[0], scheduledCount-requiredCount
-	c.RunRounds(1)
-	c.requirePaddedBlock(rosterSize - excludedCount)
-	excludedCount, releasedCount = excludedCount+1, 0
-	for _, c.role = range eachGroup {
-		c.RunRounds(1)
-		testutil.RequireEqual(t, "released count sums, openings and tables", releasedCount, 0)
-		testutil.RequireEqual(t, "an honest server has the alarm", c.takeAlarm(telemetry.AlarmExclusion), true)
-	}
-}
-
-func TestMembersWithBadProofsDecoysOrCountsVoidNoRound(t *testing.T) {
+func TestMembersWithBadProofsKeysOrCountsVoidNoRound(t *testing.T) {
 	t.Parallel()
 	const roundCount = 7
 	for name, test := range map[string]struct {
@@ -84,8 +57,7 @@ func TestMembersWithBadProofsDecoysOrCountsVoidNoRound(t *testing.T) {
 		memberAlarm string
 	}{
 		"bad proofs":       {strategy: dishonest.SendBadProof, deviantCount: 4, rejectedCount: 4, entryCount: attemptCount},
-		"bad decoys":       {strategy: dishonest.SendBadDecoy, deviantCount: 4, rejectedCount: 4, entryCount: attemptCount},
-		"garbage decoys":   {strategy: dishonest.SendGarbageDecoys, deviantCount: 1},
+		"other keys":       {strategy: dishonest.SendOtherKeys, deviantCount: 4, rejectedCount: 4, entryCount: attemptCount},
 		"unclaimed writes": {strategy: func(a dishonest.Author) dishonest.Plan { return writeAttempts(a, 1, 0) }, deviantCount: 2, entryCount: attemptCount + 2},
 		"unwritten claims": {
 			strategy: dishonest.ClaimFullAllowance, deviantCount: 1, entryCount: attemptCount - 4,
@@ -134,7 +106,7 @@ func TestForcedOverflowOpensNoTableAndKeepsDecoys(t *testing.T) {
 	blocks := c.Members[0].Store()
 	for height := blocks.Tip().Height; height > 0; height-- {
 		h := must.Get(blocks.ReadBlock(height)).Header
-		hasTable := slices.ContainsFunc(c.received[h.Round], func(f *lockstep.Frame) bool { return f.WorkerTable != nil || f.GroupSum != nil })
+		hasTable := slices.ContainsFunc(c.received[h.Round], func(f *lockstep.Frame) bool { return getSum(f) != nil })
 		if h.Table == ledger.TableOverflowed && (hasTable || h.EntryCount > 0) {
 			t.Errorf("round %d overflowed, but has %d entries and hasTable is %t", h.Round, h.EntryCount, hasTable)
 		}

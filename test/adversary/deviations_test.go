@@ -134,9 +134,9 @@ func copyTargetItem(c *coalition) {
 			round := frame.AuditList.Round
 			c.Schedule(c.GetInstant(round, 50), func() {
 				forged := *frame
-				forged.AuditList = &protocol.AuditList{Round: round}
+				forged.AuditList = &protocol.AuditList{Round: round, Keys: frame.AuditList.Keys}
 				if items := ownItems[round]; len(items) > 0 {
-					trueLists[round] = &protocol.AuditList{Round: round, WitnessedHeight: frame.AuditList.WitnessedHeight}
+					trueLists[round] = &protocol.AuditList{Round: round, Keys: frame.AuditList.Keys, WitnessedHeight: frame.AuditList.WitnessedHeight}
 					c.forgeList(trueLists[round], frame.To.Server, slices.Clone(items))
 					c.forgeList(forged.AuditList, frame.To.Server, append(items[1:], frame.AuditList.GetItem(index)))
 					c.Require(forged.Deliver())

@@ -8,8 +8,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/codec"
-	"meridian.example/meridian/internal/crypto/envelope"
-	"meridian.example/meridian/internal/crypto/table"
+	"meridian.example/meridian/internal/crypto/attempt"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/protocol/consensus"
@@ -41,12 +40,12 @@ func recordDisclosures(c *coalition) *disclosures {
 		case frame.From.Server.Group != honestGroup:
 		case frame.Endorsement != nil && frame.Endorsement.Candidate != nil:
 			d.candidates[frame.Endorsement.Round] = frame.Endorsement.Candidate
-		case frame.GroupSum != nil:
-			d.sums[frame.GroupSum.Round] = appendDistinct(d.sums[frame.GroupSum.Round], frame.GroupSum.Cells)
+		case getSum(frame) != nil:
+			d.sums[frame.SessionStep.Round] = appendDistinct(d.sums[frame.SessionStep.Round], getSum(frame))
 		case frame.Height != nil && frame.Height.Shares != nil:
 			d.decryptionShares[frame.Height.Height] = appendDistinct(d.decryptionShares[frame.Height.Height], frame.Height.Shares)
-		case (frame.WorkerTable != nil || frame.CountSum != nil || frame.Selection != nil) && frame.To.Server.Group != honestGroup:
-			c.t.Errorf("server %s sent a table, a count sum or a selection to server %s", frame.From.Server, frame.To.Server)
+		case (frame.WorkerTable != nil || frame.CountSum != nil) && frame.To.Server.Group != honestGroup:
+			c.t.Errorf("server %s sent a table or a count sum to server %s", frame.From.Server, frame.To.Server)
 		}
 	})
 	return d
@@ -75,8 +74,13 @@ func (d *disclosures) checkInvariants() {
 	}
 	for _, block := range d.CheckLedger() {
 		for _, shares := range d.decryptionShares[block.Header.Height] {
-			batch, err := envelope.NewBatch(d.GetEnvelopeContext(block.Header.Round), d.decodeCandidate(block.Header.Round).Ciphertexts)
-			if d.Require(err); batch.AddShares(honestGroup, shares) != nil {
+			candidate := d.decodeCandidate(block.Header.Round)
+			context := must.Get(attempt.NewContext(d.GetSubmissionRound(candidate.Round).GetID(), attempt.ListPublicKeys(candidate.Keys)))
+			var attempts []attempt.Attempt
+			for _, ciphertext := range candidate.Ciphertexts {
+				attempts = append(attempts, attempt.Attempt(ciphertext))
+			}
+			if attempt.NewBatch(context, attempts).AddShares(honestGroup, shares) != nil {
 				d.t.Errorf("the honest group released decryption shares that are not for the batch of block %d", block.Header.Height)
 			}
 		}
@@ -85,27 +89,30 @@ func (d *disclosures) checkInvariants() {
 
 // readAndCorruptRound runs one round in which two groups combine the true sums and
 // send the honest group corrupted ones. It returns the ciphertexts that they read.
-func (d *disclosures) readAndCorruptRound() [][]byte {
-	context := d.GetTableContext(d.GetRound() + 1)
-	cells := make([]byte, context.Geometry.TableSize())
+func (d *disclosures) readAndCorruptRound() (ciphertexts [][]byte) {
+	round := d.GetRound() + 1
+	cells := make([]byte, d.GetFormat(round).GetTableSize())
 	d.rewriteSent(func(frame *lockstep.Frame) bool {
-		sum := frame.GroupSum
-		if sum == nil || sum.Round != context.Round || d.isDishonest(frame.To) {
+		sum := getSum(frame)
+		if sum == nil || frame.SessionStep.Round != round || d.isDishonest(frame.To) {
 			return false
 		}
-		subtle.XORBytes(cells, cells, sum.Cells)
-		clear(sum.Cells)
+		subtle.XORBytes(cells, cells, sum)
+		clear(sum)
 		// The honest group must have revealed its sum before it sees this one.
 		frame.IsDropped = true
 		d.Schedule(d.GetTime().Add(time.Millisecond), frame.Send)
 		return true
 	})
 	d.RunRounds(1)
-	subtle.XORBytes(cells, cells, d.sums[context.Round][0])
-	if d.ReadLatestBlock().Header.Round == context.Round {
-		d.t.Fatalf("the corrupted round %d has a block", context.Round)
+	subtle.XORBytes(cells, cells, d.sums[round][0])
+	if d.ReadLatestBlock().Header.Round == round {
+		d.t.Fatalf("the corrupted round %d has a block", round)
 	}
-	return table.Decode(context, cells).Ciphertexts
+	for _, decoded := range d.GetFormat(round).Decode(cells).Attempts {
+		ciphertexts = append(ciphertexts, decoded[:])
+	}
+	return ciphertexts
 }
 
 // requestDecryption proposes ciphertexts to the honest replicas, and claims that they
@@ -163,14 +170,14 @@ func TestCorruptedSumAndExcludedSuspectRevealNoAttempt(t *testing.T) {
 	for _, entry := range []lockstep.Entry{suspectEntry, otherEntry} {
 		attempts = append(attempts, d.decodeCandidate(c.GetStatus(entry).Location.Round).Ciphertexts...)
 	}
-	// After the version byte, no two attempts have 8 consecutive bytes in common.
+	// No two attempts have 8 consecutive bytes in common.
 	isSeen := map[[8]byte]bool{}
-	for index, attempt := range attempts {
-		for offset := 1; offset+8 <= len(attempt); offset++ {
-			if isSeen[[8]byte(attempt[offset:])] {
+	for index, ciphertext := range attempts {
+		for offset := 0; offset+8 <= len(ciphertext); offset++ {
+			if isSeen[[8]byte(ciphertext[offset:])] {
 				t.Fatalf("attempt %d repeats bytes of an earlier attempt at offset %d", index, offset)
 			}
-			isSeen[[8]byte(attempt[offset:])] = true
+			isSeen[[8]byte(ciphertext[offset:])] = true
 		}
 	}
 }
@@ -198,7 +205,7 @@ func TestDecidedBatchIsSavedAfterWithheldDecryptionShares(t *testing.T) {
 
 // removeMembers rewrites a bundle of sender without the selected members.
 func (c *coalition) removeMembers(bundle *protocol.AuditBundle, sender ledger.ServerID, isRemoved func(member int) bool) *protocol.AuditBundle {
-	forged := &protocol.AuditBundle{Round: bundle.Round, Lists: slices.Clone(bundle.Lists)}
+	forged := &protocol.AuditBundle{Round: bundle.Round, Key: bundle.Key, Lists: slices.Clone(bundle.Lists)}
 	for index := range forged.Lists {
 		list := &forged.Lists[index]
 		c.forgeList(list, sender, slices.DeleteFunc(listItems(list), func(item protocol.AuditItem) bool { return isRemoved(int(item.Member)) }))
@@ -213,11 +220,7 @@ func TestHonestGroupReleasesOneSumPerRound(t *testing.T) {
 	d := recordDisclosures(c)
 	// The coalition learns the signatures of the honest lists as soon as they exist.
 	listSignatures := map[ledger.ServerID]ledger.Signature{}
-	var acceptedHash ledger.Hash
 	c.FilterSent(func(frame *lockstep.Frame) {
-		if frame.Verdict != nil {
-			acceptedHash = frame.Verdict.AcceptedHash
-		}
 		if frame.AuditList != nil && frame.From.Server.Group == honestGroup {
 			listSignatures[frame.From.Server] = frame.AuditList.Signature
 		}
@@ -241,7 +244,6 @@ func TestHonestGroupReleasesOneSumPerRound(t *testing.T) {
 						verdict := &protocol.Verdict{Round: bundle.Round, ListSignature: listSignatures[replica], Outcomes: []byte{byte(protocol.OutcomeAccepted), 1, 1}}
 						c.SendMessage(sender, replica, protocol.Message{AuditBundle: forged})
 						c.SendMessage(sender, replica, protocol.Message{Verdict: verdict})
-						c.SendMessage(sender, replica, protocol.Message{Selection: &protocol.Selection{Round: bundle.Round, AcceptedHash: acceptedHash}})
 					}
 				}
 			})
@@ -256,7 +258,7 @@ func TestHonestGroupReleasesOneSumPerRound(t *testing.T) {
 	round, senders := c.GetRound()+1, map[ledger.ServerID]bool{}
 	c.FilterSent(func(frame *lockstep.Frame) {
 		frame.IsDropped = frame.From.Server == honestAggregator && frame.Heartbeat != nil
-		if frame.GroupSum != nil && frame.From.Server.Group == honestGroup {
+		if getSum(frame) != nil && frame.From.Server.Group == honestGroup {
 			senders[frame.From.Server] = true
 		}
 	})

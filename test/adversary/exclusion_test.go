@@ -188,7 +188,7 @@ func TestSelectiveHaltRaisesAlarmsAndYieldsFewBlocks(t *testing.T) {
 		return member == c.target
 	})
 	c.dropSent(func(frame *lockstep.Frame) bool {
-		return (frame.WorkerTable != nil || frame.GroupSum != nil) && c.GetRound() != omissionRound
+		return (frame.WorkerTable != nil || getSum(frame) != nil) && c.GetRound() != omissionRound
 	})
 	firstHeight := c.ReadLatestBlock().Header.Height
 	c.SubmitEntry(c.target)

@@ -39,7 +39,7 @@ func TestKnownIssueWorkerThatWithholdsItsTableHaltsTheLedger(t *testing.T) {
 	t.Parallel()
 	errHalted := errors.New("one dishonest worker stops all blocks")
 	c := startCoalition(t, oneWorker)
-	c.dropSent(func(frame *lockstep.Frame) bool { return frame.WorkerTable != nil || frame.GroupSum != nil })
+	c.dropSent(func(frame *lockstep.Frame) bool { return frame.WorkerTable != nil || getSum(frame) != nil })
 	records, _ := c.recordRounds(oneServerRoundCount)
 	var result error
 	if count := computeLongestRun(records, hasBlock, nil); count > maxExcludedRoundCount {

@@ -145,10 +145,10 @@ func TestTwoGroupsCannotGrantJammerStaleAllowance(t *testing.T) {
 	c.target = len(c.Members) - 1
 	c.RunRounds(3)
 	hosts[jammerCount-1].SetStrategy(func(author dishonest.Author) dishonest.Plan {
-		if author.Allowance == ledger.MaxWriteCount {
+		if author.Allowance == ledger.DefaultWriteCount {
 			t.Errorf("the allowance of round %d is not reduced", author.Round.Number)
 		}
-		author.Allowance = ledger.MaxWriteCount
+		author.Allowance = ledger.DefaultWriteCount
 		return dishonest.SendGarbage(author)
 	})
 	submissions := c.RecordSubmissions()

@@ -8,12 +8,12 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/crypto/attempt"
 	"meridian.example/meridian/internal/crypto/count"
-	"meridian.example/meridian/internal/crypto/envelope"
-	"meridian.example/meridian/internal/crypto/table"
 	"meridian.example/meridian/internal/member/public"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/protocol/admission"
+	"meridian.example/meridian/internal/protocol/combine"
 	"meridian.example/meridian/internal/server/telemetry"
 	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/ledger"
@@ -34,12 +34,11 @@ type paddedCoalition struct {
 
 // writeAttempts returns a plan that writes attemptCount new attempts and claims claimedCount.
 func writeAttempts(author dishonest.Author, attemptCount, claimedCount int) dishonest.Plan {
-	context := envelope.Context{LedgerID: author.Round.LedgerID, Round: author.Round.Number, Key: author.Round.Configuration.JointKey()}
-	ciphertexts := make([][]byte, attemptCount)
+	encrypter, ciphertexts := attempt.NewEncrypter(author.Context), make([]attempt.Attempt, attemptCount)
 	for index := range ciphertexts {
 		_, key, err := ed25519.GenerateKey(author.Random)
 		must.Succeed(err)
-		ciphertexts[index] = must.Get(envelope.Encrypt(context, key, []byte("scripted entry"), author.Random))
+		ciphertexts[index] = must.Get(encrypter.Encrypt(key, []byte("scripted entry"), author.Random))
 	}
 	return dishonest.NewPlan(author.BuildFalseCount(ciphertexts, claimedCount))
 }
@@ -74,10 +73,14 @@ func runEachGroup(t *testing.T, strategy dishonest.Strategy, test func(*testing.
 	}
 }
 
+func isPreparation(f *lockstep.Frame) bool {
+	return isStep(f, combine.StepHello) || isStep(f, combine.StepSetup) || f.SessionStep != nil && f.SessionStep.Message.Step >= combine.StepDecoys
+}
+
 // describeView lists the kinds of the messages of round that the coalition got from honest servers after the audit.
 func (c *paddedCoalition) describeView(round uint64) (view []string) {
 	for _, frame := range c.received[round] {
-		if name := getMessageName(&frame.Message); c.isDishonest(frame.To) && !c.isDishonest(frame.From) && !slices.Contains([]string{"hello", "setup", "AuditBundle"}, name) {
+		if name := getMessageName(&frame.Message); c.isDishonest(frame.To) && !c.isDishonest(frame.From) && name != "AuditBundle" && !isPreparation(frame) {
 			view = append(view, fmt.Sprint(name, " of group ", frame.From.Server.Group))
 		}
 	}
@@ -89,7 +92,7 @@ func (c *paddedCoalition) describeView(round uint64) (view []string) {
 }
 
 func (c *paddedCoalition) listHonestSums(round uint64) []*lockstep.Frame {
-	return slices.DeleteFunc(slices.Clone(c.received[round]), func(f *lockstep.Frame) bool { return f.GroupSum == nil || c.isDishonest(f.From) })
+	return slices.DeleteFunc(slices.Clone(c.received[round]), func(f *lockstep.Frame) bool { return getSum(f) == nil || c.isDishonest(f.From) })
 }
 
 // findFrame returns the first message of round from one group to another that has the kind of example.
@@ -139,7 +142,7 @@ type frameEdit func(*paddedCoalition, *lockstep.Frame)
 // flipStepBit inverts the low bit of one byte of a step. A negative offset counts from its end.
 func flipStepBit(offset int) frameEdit {
 	return func(_ *paddedCoalition, f *lockstep.Frame) {
-		body := f.PaddingStep.Message.Body
+		body := f.SessionStep.Message.Body
 		body[(offset+len(body))%len(body)] ^= 1
 	}
 }
@@ -164,9 +167,9 @@ func dropFrame(_ *paddedCoalition, f *lockstep.Frame) { f.IsDropped = true }
 
 // replayStep sends the body of the latest earlier round that had the step.
 func replayStep(c *paddedCoalition, f *lockstep.Frame) {
-	for round := f.PaddingStep.Round - 1; round > 0; round-- {
+	for round := f.SessionStep.Round - 1; round > 0; round-- {
 		if earlier := c.findFrame(round, f.From.Server.Group, f.To.Server.Group, f); earlier != nil {
-			f.PaddingStep.Message.Body = earlier.PaddingStep.Message.Body
+			f.SessionStep.Message.Body = earlier.SessionStep.Message.Body
 			return
 		}
 	}
@@ -185,11 +188,11 @@ func sendLast(edit frameEdit) frameEdit {
 
 // cancelTable replaces a sum by the XOR of the two honest ones, which would leave an empty table.
 func cancelTable(c *paddedCoalition, f *lockstep.Frame) {
-	combined := combineSums(append(c.listHonestSums(f.GroupSum.Round), f))
-	subtle.XORBytes(f.GroupSum.Cells, f.GroupSum.Cells, combined)
-	// Two attempts collide in one round of 12,000.
-	if decoded := table.Decode(c.GetTableContext(f.GroupSum.Round), combined); len(decoded.Ciphertexts)+decoded.UndecodedCellCount/2 != attemptCount {
-		c.t.Errorf("the group has read %d attempts, expected %d", len(decoded.Ciphertexts), attemptCount)
+	combined := combineSums(append(c.listHonestSums(f.SessionStep.Round), f))
+	subtle.XORBytes(getSum(f), getSum(f), combined)
+	// Two attempts collide in one round of 37,000.
+	if decoded := c.GetFormat(f.SessionStep.Round).Decode(combined); len(decoded.Attempts)+decoded.UndecodedCellCount/2 != attemptCount {
+		c.t.Errorf("the group has read %d attempts, expected %d", len(decoded.Attempts), attemptCount)
 	}
 }
 
@@ -209,7 +212,9 @@ var stepDeviations = []stepDeviation{
 	{name: "two nonces", edits: edits{"hello": editForNextGroup(flipStepBit(0))}, alarm: failedPadding},
 	{name: "other pair seed", edits: edits{"hello": editForNextGroup(flipStepBit(-1))}, alarm: failedPadding},
 	{name: "earlier pair seeds and masks", edits: edits{"hello": replayStep, "setup": replayStep}, alarm: failedPadding},
-	{name: "other binding", edits: edits{"hello": func(_ *paddedCoalition, f *lockstep.Frame) { f.PaddingStep.Message.Context[0]++ }}, alarm: failedPadding},
+	{name: "other binding", edits: edits{"hello": func(_ *paddedCoalition, f *lockstep.Frame) { f.SessionStep.Message.Context[0]++ }}, alarm: failedPadding},
+	{name: "other decoy product", edits: edits{"decoy step 0": flipStepBit(0)}, alarm: failedPadding},
+	{name: "earlier decoy products", edits: edits{"decoy step 0": replayStep}, alarm: failedPadding},
 	{name: "other mask commitment", edits: edits{"setup": flipStepBit(0)}, alarm: failedPadding},
 	{name: "other pair label", edits: edits{"setup": editForEvaluator(flipStepBit(count.MaskCommitmentSize))}, groups: garblers, alarm: failedPadding},
 	{name: "other garbling", edits: edits{"setup": editForEvaluator(flipStepBit(-1))}, groups: garblers, alarm: failedPadding},
@@ -220,7 +225,7 @@ var stepDeviations = []stepDeviation{
 	{name: "shifted total", edits: edits{"opening": flipStepBit(0)}, alarm: failedPadding},
 	{name: "two totals", edits: edits{"opening": editForNextGroup(flipStepBit(0))}, alarm: failedPadding},
 	{name: "earlier total", edits: edits{"opening": replayStep}, alarm: failedPadding},
-	{name: "other coin", edits: edits{"opening": flipStepBit(-1)}, alarm: failedPadding},
+	{name: "other blinding", edits: edits{"opening": flipStepBit(-2)}, alarm: failedPadding},
 	{name: "second total for one garbling", groups: evaluators, alarm: failedPadding, edits: edits{"output": dropFrame, "opening": sendLast(func(c *paddedCoalition, f *lockstep.Frame) {
 		second := *f
 		sendLast(flipStepBit(0))(c, &second)
@@ -230,19 +235,20 @@ var stepDeviations = []stepDeviation{
 	{name: "inverted selection bit", edits: edits{"output": flipStepBit(1)}, groups: evaluators, alarm: failedPadding},
 	{name: "two selections", edits: edits{"output": editForNextGroup(flipStepBit(1))}, groups: evaluators, alarm: failedPadding},
 	{name: "other committee", alarm: telemetry.AlarmInvalidMessage, edits: edits{"opening": func(_ *paddedCoalition, f *lockstep.Frame) {
-		f.PaddingStep.Committee[f.From.Server.Group]++
+		f.SessionStep.Committee[f.From.Server.Group]++
 	}}},
-	{name: "sum without a commitment", edits: edits{"SumCommitment": dropFrame}},
-	{name: "commitment for another transcript", edits: edits{"SumCommitment": func(_ *paddedCoalition, f *lockstep.Frame) { f.SumCommitment.Transcript[0]++ }}},
-	{name: "cancelled table", edits: edits{"GroupSum": sendLast(cancelTable)}, obtainsSums: true, alarm: telemetry.AlarmInvalidMessage},
-	{name: "reflected sums", edits: edits{"SumCommitment": sendLast(reflectMessage), "GroupSum": func(c *paddedCoalition, f *lockstep.Frame) {
+	{name: "other key for one group", alarm: failedPadding, edits: edits{"AuditBundle": editForNextGroup(func(_ *paddedCoalition, f *lockstep.Frame) {
+		f.AuditBundle.Key.Nonce[0]++
+	})}},
+	{name: "sum without a commitment", edits: edits{"commitment": dropFrame}},
+	{name: "commitment for another transcript", alarm: failedPadding, edits: edits{"commitment": func(_ *paddedCoalition, f *lockstep.Frame) { f.SessionStep.Message.Context[0]++ }}},
+	{name: "cancelled table", edits: edits{"sum": sendLast(cancelTable)}, obtainsSums: true, alarm: failedPadding},
+	{name: "reflected sums", edits: edits{"commitment": sendLast(reflectMessage), "sum": func(c *paddedCoalition, f *lockstep.Frame) {
 		f.IsDropped = true
 		c.Schedule(c.GetTime().Add(time.Millisecond), func() { sendLast(reflectMessage)(c, f) })
-	}}, obtainsSums: true, alarm: telemetry.AlarmInvalidMessage},
-	{name: "other decoy keys", obtainsSums: true, isDamaged: true, alarm: telemetry.AlarmDamagedTables, edits: edits{"Selection": func(_ *paddedCoalition, f *lockstep.Frame) {
-		for index := range f.Selection.Terms {
-			f.Selection.Terms[index].AddsOwnKey = !f.Selection.Terms[index].AddsOwnKey
-		}
+	}}, obtainsSums: true, alarm: failedPadding},
+	{name: "random table share", obtainsSums: true, isDamaged: true, alarm: telemetry.AlarmDamagedTables, edits: edits{"WorkerTable": func(c *paddedCoalition, f *lockstep.Frame) {
+		must.Get(c.Random.Read(f.WorkerTable.Cells))
 	}}},
 }
 
@@ -289,11 +295,13 @@ func TestDeviationFromPaddedRoundRevealsNoRealCount(t *testing.T) {
 				c.RunRounds(1)
 				c.requirePaddedBlock(memberCount)
 			}
-			// The session of the next round has already started, and serves as the control.
-			rounds := [2]uint64{c.GetRound() + 2, c.GetRound() + 3}
+			// The sessions of the next rounds have already started, and serve as the control.
+			rounds := [2]uint64{c.GetRound() + sessionLeadRounds + 1, c.GetRound() + sessionLeadRounds + 2}
 			editsByRound[rounds[0]], editsByRound[rounds[1]] = d.edits, d.edits
-			c.RunRounds(1)
-			c.requirePaddedBlock(memberCount)
+			for range sessionLeadRounds {
+				c.RunRounds(1)
+				c.requirePaddedBlock(memberCount)
+			}
 			c.checkDeviation(d, rounds)
 		}
 		c.stopDeviating()
@@ -301,7 +309,7 @@ func TestDeviationFromPaddedRoundRevealsNoRealCount(t *testing.T) {
 	})
 }
 
-// hasEntryCount allows for the collision of two attempts, which occurs in one round of 12,000.
+// hasEntryCount allows for the collision of two attempts, which occurs in one round of 37,000.
 func hasEntryCount(header ledger.Header, expectedCount uint32) bool {
 	return header.EntryCount == expectedCount || header.EntryCount == expectedCount-2
 }
@@ -319,7 +327,7 @@ func (c *coalition) requirePaddedBlock(participantCount int) {
 // read a table. Voiding the round then hides from the chain what colluding members did.
 func TestWithheldResultsRaiseAlarm(t *testing.T) {
 	runEachGroup(t, writeInOddRounds, func(_ *testing.T, c *paddedCoalition) {
-		withheldName := [...]string{"GroupSum", "labels", "output"}[c.servers[0].Group]
+		withheldName := [...]string{"sum", "labels", "output"}[c.servers[0].Group]
 		c.dropSent(func(f *lockstep.Frame) bool {
 			return getMessageName(&f.Message) == withheldName && getMessageRound(&f.Message)%2 == 1
 		})
@@ -340,7 +348,7 @@ func TestVoidRoundsCauseNoGap(t *testing.T) {
 	runEachGroup(t, dishonest.SendHonestly, func(t *testing.T, c *paddedCoalition) {
 		const blockInterval = 6
 		c.dropSent(func(frame *lockstep.Frame) bool {
-			return frame.GroupSum != nil && frame.GroupSum.Round%blockInterval != 0
+			return getSum(frame) != nil && frame.SessionStep.Round%blockInterval != 0
 		})
 		for range 3 * blockInterval {
 			c.RunRounds(1)

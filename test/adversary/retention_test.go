@@ -131,8 +131,8 @@ func TestServersRetainNoShareOrUnsavedAttempt(t *testing.T) {
 	})}
 	d, submissions, secrets := recordDisclosures(c), c.RecordSubmissions(), secretIndex{}
 	c.FilterSent(func(frame *lockstep.Frame) {
-		if step := frame.PaddingStep; step != nil {
-			secrets.addSecret("padding step", step.Message.Body)
+		if step := frame.SessionStep; step != nil && getSum(frame) == nil {
+			secrets.addSecret("session step", step.Message.Body)
 		} else if frame.CountSum != nil {
 			secrets.addSecret("count sum", must.Get(frame.CountSum.Sum.MarshalBinary()))
 		}

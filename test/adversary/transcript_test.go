@@ -11,14 +11,16 @@ import (
 
 	"filippo.io/edwards25519"
 
+	"meridian.example/meridian/internal/crypto/attempt"
+	"meridian.example/meridian/internal/crypto/cell"
 	"meridian.example/meridian/internal/crypto/count"
 	"meridian.example/meridian/internal/crypto/curve"
 	"meridian.example/meridian/internal/crypto/dpf"
 	"meridian.example/meridian/internal/crypto/dpf/dpftest"
-	"meridian.example/meridian/internal/crypto/table"
 	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/protocol/combine"
 	"meridian.example/meridian/ledger"
 	"meridian.example/meridian/test/internal/lockstep"
 )
@@ -27,6 +29,8 @@ const (
 	transcriptRoundCount                       = 100
 	transcriptCapacity, transcriptAttemptCount = 24, 19
 	seedSize                                   = 16
+	// sessionLeadRounds is the number of rounds after RunRounds whose sessions have started.
+	sessionLeadRounds = 2
 )
 
 // transcriptGeometry is small, so that entries often share a cell.
@@ -35,9 +39,8 @@ var transcriptGeometry = dpf.Geometry{ProjectionCount: 2, CellCount: 32, PointCo
 // shareFields are subslices of an early and a late part, in the layout of docs/dpf.md,
 // and the decoded key of the write. salt includes the master seed.
 type shareFields struct {
-	header, commitments, auditWords, earlyWords, salt, pairs, controls, decoys []byte
-	earlyDigest, lateWords, countProof, countShare                             []byte
-	decoyKeys                                                                  []dpftest.DecodedKey
+	header, commitments, auditWords, earlyWords, salt, pairs, controls []byte
+	earlyDigest, lateWords, keys, countProof, countShare               []byte
 }
 
 func splitShare(group int, early, late []byte) shareFields {
@@ -46,26 +49,21 @@ func splitShare(group int, early, late []byte) shareFields {
 		header: buffer.Next(2), commitments: buffer.Next(ledger.GroupCount * 32), auditWords: buffer.Next(g.ProjectionCount * g.PointCount * seedSize),
 		earlyWords: buffer.Next((g.ProjectionCount - 1) * g.PointCount * dpf.CellSize),
 	}
-	decoyCount := (len(early) - g.GetEarlySize(0)) / (g.GetEarlySize(1) - g.GetEarlySize(0))
-	keys := dpftest.DecodeKeys(dpf.Statement{Geometry: g, Group: group, DecoyCount: min(decoyCount, 1)}, early)
-	s.setKey(keys[0])
-	s.decoyKeys, s.decoys, buffer = keys[1:], early[g.GetEarlySize(0):], bytes.NewBuffer(late)
-	s.earlyDigest, s.lateWords, s.countProof, s.countShare = buffer.Next(32), buffer.Next(g.PointCount*dpf.CellSize), buffer.Next(count.ProofSize), buffer.Next(count.ShareSize)
+	s.setKey(dpftest.DecodeKey(dpf.Statement{Geometry: g, Group: group}, early))
+	buffer = bytes.NewBuffer(late)
+	s.earlyDigest, s.lateWords = buffer.Next(32), buffer.Next(g.PointCount*dpf.CellSize)
+	s.keys, s.countProof, s.countShare = buffer.Next(len(attempt.Digest{})), buffer.Next(count.ProofSize), buffer.Next(count.ShareSize)
 	return s
 }
 
 func (s *shareFields) setKey(key dpftest.DecodedKey) {
-	s.salt, s.controls = slices.Concat(key.Salt[:], key.MasterSeed[0][:], key.MasterSeed[1][:]), slices.Concat(key.Controls...)
+	s.salt = slices.Concat(key.Salt[:], key.MasterSeed[0][:], key.MasterSeed[1][:])
+	for _, control := range slices.Concat(key.Controls...) {
+		s.controls = append(s.controls, byte(control))
+	}
 	for _, pair := range slices.Concat(key.Pairs...) {
 		s.pairs = append(append(s.pairs, pair[0][:]...), pair[1][:]...)
 	}
-}
-
-// splitFirstDecoy returns the two keys that a group has of the share's first decoy.
-func (s shareFields) splitFirstDecoy() (keys [2]groupView) {
-	keys[0].setKey(s.decoyKeys[0])
-	keys[1].setKey(s.decoyKeys[1])
-	return keys
 }
 
 func (s shareFields) getSeed(cell, position int) []byte {
@@ -80,8 +78,8 @@ type groupView struct {
 	item                    protocol.AuditItem
 }
 
-// attempt is the public position of one ciphertext.
-type attempt struct {
+// position is the public position of one ciphertext.
+type position struct {
 	// cells has one index per projection, counted from the start of the table.
 	cells []int
 	// batchPosition is between 0 and 1, or 0 if the ciphertext collided.
@@ -92,7 +90,7 @@ type attempt struct {
 type observation struct {
 	context  dpf.Context
 	views    [ledger.GroupCount]groupView
-	attempts []attempt
+	attempts []position
 }
 
 func (o *observation) isTarget(cell int) bool {
@@ -128,7 +126,8 @@ type roundMessages struct {
 	frames []*lockstep.Frame
 	// table is the XOR of the three sums, and realTable that of the members' writes.
 	table, realTable []byte
-	context          table.Context
+	round            uint64
+	format           *cell.Format
 	realCount        int
 	block            *ledger.Block
 }
@@ -144,28 +143,36 @@ func getMessageRound(m *protocol.Message) uint64 {
 		return m.Verdict.Round
 	case m.CountSum != nil:
 		return m.CountSum.Round
-	case m.PaddingStep != nil:
-		return m.PaddingStep.Round
-	case m.Selection != nil:
-		return m.Selection.Round
+	case m.SessionStep != nil:
+		return m.SessionStep.Round
 	case m.WorkerTable != nil:
 		return m.WorkerTable.Round
-	case m.SumCommitment != nil:
-		return m.SumCommitment.Round
-	case m.GroupSum != nil:
-		return m.GroupSum.Round
 	}
 	return 0
+}
+
+// isStep reports whether f has that step of a session.
+func isStep(f *lockstep.Frame, step combine.Step) bool {
+	return f.SessionStep != nil && f.SessionStep.Message.Step == step
+}
+
+// getSum returns the table share in f, or nil.
+func getSum(f *lockstep.Frame) []byte {
+	const saltSize = 32
+	if !isStep(f, combine.StepSum) {
+		return nil
+	}
+	return f.SessionStep.Message.Body[saltSize:]
 }
 
 // combineSums returns the XOR of the first sum of each group in frames, or nil unless all three are there.
 func combineSums(frames []*lockstep.Frame) (cells []byte) {
 	for group := range uint8(ledger.GroupCount) {
-		index := slices.IndexFunc(frames, func(f *lockstep.Frame) bool { return f.GroupSum != nil && f.From.Server.Group == group })
+		index := slices.IndexFunc(frames, func(f *lockstep.Frame) bool { return getSum(f) != nil && f.From.Server.Group == group })
 		if index < 0 {
 			return nil
 		}
-		sum := slices.Clone(frames[index].GroupSum.Cells)
+		sum := slices.Clone(getSum(frames[index]))
 		subtle.XORBytes(sum, sum, cells)
 		cells = sum
 	}
@@ -179,7 +186,7 @@ func recordMessages(c *coalition) map[uint64]*roundMessages {
 		id, _, isPart := frame.GetSubmission()
 		round := max(id.Round, getMessageRound(&frame.Message))
 		if rounds[round] == nil {
-			rounds[round] = &roundMessages{context: c.GetTableContext(round)}
+			rounds[round] = &roundMessages{round: round, format: c.GetFormat(round)}
 		}
 		switch messages := rounds[round]; {
 		case isPart:
@@ -188,7 +195,7 @@ func recordMessages(c *coalition) map[uint64]*roundMessages {
 			view.earlyOffset, view.lateOffset = min(view.earlyOffset, offset), offset
 		case round != 0:
 			messages.frames = append(messages.frames, frame)
-		case !frame.To.IsServer, frame.Heartbeat != nil, frame.Endorsement != nil, frame.Height != nil:
+		case !frame.To.IsServer, frame.Heartbeat != nil, frame.KeyAnnouncement != nil, frame.Endorsement != nil, frame.Height != nil:
 			// These depend on members only through the combined table and the accepted set.
 		default:
 			c.t.Errorf("server %s received an unexpected frame of kind %d from %+v", frame.To.Server, frame.Kind, frame.From)
@@ -204,7 +211,7 @@ func recordTranscript(t *testing.T) (recorded transcript, rounds []*roundMessage
 	parameters.CellCount, parameters.RoundCapacity = transcriptGeometry.CellCount, transcriptCapacity
 	c := &coalition{t: t, Cluster: lockstep.Start(t, lockstep.Options{MemberCount: memberCount, Parameters: parameters})}
 	d, submissions, messagesByRound := recordDisclosures(c), c.RecordSubmissions(), recordMessages(c)
-	c.RunRounds(1)
+	c.RunRounds(sessionLeadRounds)
 	random := rand.New(rand.NewPCG(1, 1))
 	for roundIndex := range transcriptRoundCount {
 		busyMember := random.IntN(memberCount)
@@ -227,13 +234,13 @@ func recordTranscript(t *testing.T) (recorded transcript, rounds []*roundMessage
 func (d *disclosures) completeObservations(m *roundMessages, submissions lockstep.Submissions) (round []*observation) {
 	m.table, m.realTable, m.block = combineSums(m.frames), make([]byte, transcriptGeometry.TableSize()), d.ReadLatestBlock()
 	for member := range m.observations {
-		o, id := &m.observations[member], lockstep.SubmissionID{Round: m.context.Round, Member: member}
+		o, id := &m.observations[member], lockstep.SubmissionID{Round: m.round, Member: member}
 		for group := range o.views {
 			o.views[group].shareFields = splitShare(group, submissions[id].Early[group], submissions[id].Late[group])
 		}
 		cells := d.ExpandWrite(id, submissions[id])
 		subtle.XORBytes(m.realTable, m.realTable, cells)
-		o.context, o.attempts = d.GetSubmissionRound(id.Round).GetShareContext(uint32(member)), d.locateAttempts(m.context, cells)
+		o.context, o.attempts = d.GetSubmissionRound(id.Round).GetShareContext(uint32(member)), d.locateAttempts(m, cells)
 		m.realCount += d.reconstructCount(o)
 		round = append(round, o)
 	}
@@ -269,24 +276,28 @@ func (d *disclosures) reconstructCount(o *observation) int {
 }
 
 // locateAttempts returns the positions of the ciphertexts in cells, the table of one member.
-func (d *disclosures) locateAttempts(context table.Context, cells []byte) (attempts []attempt) {
-	batch, cellCount := d.decodeCandidate(context.Round).Ciphertexts, context.Geometry.CellCount
-	remaining := table.Decode(context, slices.Clone(cells)).Ciphertexts
-	for index := 0; len(remaining) > 0; index = (index + 1) % (len(cells) / dpf.CellSize) {
-		value := dpf.Cell(cells[index*dpf.CellSize:])
-		slot := table.GetSlot(&value)
-		found := slices.IndexFunc(remaining, func(ciphertext []byte) bool { return bytes.Contains(value[:], ciphertext) })
+func (d *disclosures) locateAttempts(m *roundMessages, cells []byte) (attempts []position) {
+	batch := d.decodeCandidate(m.round).Ciphertexts
+	remaining := m.format.Decode(slices.Clone(cells)).Attempts
+	for index := 0; len(remaining) > 0; index = (index + 1) % (len(cells) / cell.Size) {
+		value := cell.Cell(cells[index*cell.Size:])
+		found := slices.Index(remaining, attempt.Attempt(value[:]))
 		if found < 0 {
 			continue
 		}
-		batchIndex := slices.IndexFunc(batch, func(other []byte) bool { return bytes.Equal(other, remaining[found]) })
-		next := attempt{batchPosition: float64(batchIndex+1) / float64(len(batch)+1)}
-		for projection := range context.Geometry.ProjectionCount {
-			next.cells = append(next.cells, projection*cellCount+int(slot[projection]))
-			cell := cells[next.cells[projection]*dpf.CellSize:]
-			subtle.XORBytes(cell, cell, value[:])
-		}
-		attempts, remaining = append(attempts, next), slices.Delete(remaining, found, found+1)
+		batchIndex := slices.IndexFunc(batch, func(other []byte) bool { return bytes.Equal(other, remaining[found][:]) })
+		attempts = append(attempts, position{cells: addValue(m.format, cells, value), batchPosition: float64(batchIndex+1) / float64(len(batch)+1)})
+		remaining = slices.Delete(remaining, found, found+1)
 	}
 	return attempts
+}
+
+// addValue adds value to the cells of its slot, and returns their indexes in table.
+func addValue(format *cell.Format, table []byte, value cell.Cell) (indexes []int) {
+	for projection := range format.ProjectionCount {
+		indexes = append(indexes, projection*format.CellCount+format.GetCellIndex(cell.GetSlot(&value), projection))
+		target := table[indexes[projection]*cell.Size:]
+		subtle.XORBytes(target, target, value[:])
+	}
+	return indexes
 }

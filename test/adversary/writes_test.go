@@ -1,18 +1,19 @@
 package adversary
 
 import (
-	"bytes"
 	"crypto/ed25519"
 	"slices"
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/crypto/attempt"
+	"meridian.example/meridian/internal/crypto/cell"
 	"meridian.example/meridian/internal/crypto/dpf"
-	"meridian.example/meridian/internal/crypto/envelope"
-	"meridian.example/meridian/internal/crypto/table"
 	"meridian.example/meridian/internal/member/private/writer"
+	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/protocol/submission"
 	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/ledger"
 	"meridian.example/meridian/test/internal/dishonest"
@@ -21,13 +22,15 @@ import (
 
 // buildCollidingParts returns a submission of collider with a new attempt in the slot of the only attempt in cells.
 func buildCollidingParts(c *lockstep.Cluster, collider lockstep.SubmissionID, cells []byte) dishonest.Parts {
-	slot := table.GetSlot((*dpf.Cell)(bytes.TrimLeft(cells, "\x00")))
+	for slices.Max(cells[:cell.Size]) == 0 {
+		cells = cells[cell.Size:]
+	}
+	slot, format, context := cell.GetSlot((*cell.Cell)(cells)), c.GetFormat(collider.Round), c.GetAttemptContext(collider.Round)
 	_, key, err := ed25519.GenerateKey(c.Random)
 	c.Require(err)
-	ciphertext, err := envelope.Encrypt(c.GetEnvelopeContext(collider.Round), key, []byte("colliding entry"), c.Random)
-	c.Require(err)
-	author := dishonest.Author{Round: c.GetSubmissionRound(collider.Round), Member: uint32(collider.Member), Allowance: 1, Random: c.Random}
-	parts, err := author.BuildPoints([]dpf.Point{{Slot: slot, Value: table.EncodeCell(c.GetTableContext(collider.Round), slot, ciphertext)}}, 1)
+	encrypted := must.Get(attempt.NewEncrypter(context).Encrypt(key, []byte("colliding entry"), c.Random))
+	author := dishonest.Author{Round: c.GetSubmissionRound(collider.Round), Member: uint32(collider.Member), Allowance: 1, Keys: context.GetDigest(), Random: c.Random}
+	parts, err := author.BuildPoints([]dpf.Point{{Slot: submission.ConvertSlot(format.Geometry, slot), Value: format.Encode(&encrypted, slot)}}, 1)
 	c.Require(err)
 	return parts
 }
@@ -98,9 +101,9 @@ const honestMemberCount = 4
 
 func startDeviationTest(t *testing.T) *deviationTest {
 	// More than 256 cells enable every malformed case. With three projections two
-	// attempts collide with a probability of 1 in 17 million.
+	// attempts collide with a probability of 1 in 134 million.
 	parameters := lockstep.NewSmallParameters()
-	parameters.ProjectionCount, parameters.CellCount, parameters.WriteCount = 3, 260, ledger.MaxWriteCount
+	parameters.ProjectionCount, parameters.CellCount, parameters.WriteCount = 3, 512, ledger.DefaultWriteCount
 	d := &deviationTest{listedGroups: map[uint8]bool{}}
 	d.Cluster = lockstep.Start(t, lockstep.Options{
 		MemberCount: honestMemberCount + 1, Parameters: parameters,
@@ -141,7 +144,7 @@ func (d *deviationTest) checkDeviation(t *testing.T, category dishonest.Category
 		isAsPlanned = listedCount > 0 && listedCount < ledger.GroupCount && (listedCount < shareCount) == deviation.FailsLocalCheck
 	default:
 		// A group whose local check fails must publish no tag. An oversized early part ends its connection.
-		isOversized := deviation.Name == "oversized-early-part" || deviation.Name == "unscheduled-decoy"
+		isOversized := deviation.Name == "oversized-early-part"
 		isAsPlanned = (shareCount == ledger.GroupCount) != isOversized && (listedCount < ledger.GroupCount) == deviation.FailsLocalCheck
 	}
 	if !isAsPlanned {
@@ -166,7 +169,7 @@ func TestInvalidSubmissionsAffectNoHonestEntry(t *testing.T) {
 			t.Parallel()
 			d := startDeviationTest(t)
 			// Cases with undeclared points need a declared count below the maximum.
-			author := dishonest.Author{Round: d.GetSubmissionRound(0), Member: honestMemberCount, Allowance: ledger.MaxWriteCount - 1}
+			author := dishonest.Author{Round: d.GetSubmissionRound(0), Member: honestMemberCount, Allowance: ledger.DefaultWriteCount - 1}
 			deviations := slices.DeleteFunc(slices.Clone(dishonest.ListDeviations(category, author)), func(deviation dishonest.Deviation) bool {
 				// The first case is valid at the full allowance. Package adversary sends it at a reduced one.
 				return deviation.Name == "point-count-above-allowance"

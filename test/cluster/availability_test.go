@@ -103,7 +103,7 @@ func TestPlainTableWithOneWrite(t *testing.T) {
 	c.submitEntries()
 	c.checkLedger()
 	health := c.getHealth()
-	if shareSize := uint64(submission.GetEarlySize(shape.Parameters, 5*shape.Parameters.GetAttemptCount()/shape.MemberCount)); health.UploadBytes < ledger.GroupCount*shareSize {
+	if shareSize := uint64(submission.GetEarlySize(shape.Parameters)); health.UploadBytes < ledger.GroupCount*shareSize {
 		t.Errorf("member 0 uploaded %d bytes, expected at least three shares of %d bytes", health.UploadBytes, shareSize)
 	}
 }

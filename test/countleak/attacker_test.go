@@ -3,9 +3,6 @@ package countleak
 import (
 	"math"
 	"math/bits"
-	"math/rand/v2"
-	"slices"
-	"testing"
 
 	"meridian.example/meridian/ledger"
 )
@@ -18,7 +15,7 @@ const (
 
 // roundContext is the public state that the distribution of a hidden count depends on.
 type roundContext struct {
-	round, acceptedDecoyCount uint16
+	round uint16
 	// suspectState is 0 before the suspect's first absence, 1 during one, 2 just after, and 3 later.
 	suspectState, ledgerState uint8
 }
@@ -45,12 +42,8 @@ func (h *publicHistory) computeContext(l *modelLedger) roundContext {
 	} else if h.suspectState > 0 {
 		h.suspectState = min(h.suspectState+1, 3)
 	}
-	acceptedDecoyCount := l.decoyCount * int(100-l.deviation.excludedPercent) / 100
-	if l.deviation.hasSilencedSuppliers {
-		acceptedDecoyCount = 2 * l.parameters.GetAttemptCount()
-	}
 	ledgerState := bits.Len8(l.getAdmission().Allowance)*4 + min(bits.Len(h.goodRoundCount), 3)
-	return roundContext{uint16(l.round), uint16(acceptedDecoyCount), h.suspectState, uint8(ledgerState)}
+	return roundContext{uint16(l.round), h.suspectState, uint8(ledgerState)}
 }
 
 // histogram estimates the distribution of the hidden count under one hypothesis.
@@ -79,7 +72,7 @@ func (a *attacker) scoreTranscript(t *transcript) (score float64) {
 
 func (a *attacker) computeLogRatio(o *observation) float64 {
 	knownCount := int(o.knownCount)
-	if a.groupCount < 2 && len(o.decoys) == 0 && a.countAttempts(knownCount) == a.countAttempts(knownCount+maxHiddenCount) {
+	if a.groupCount < 2 && a.countAttempts(knownCount) == a.countAttempts(knownCount+maxHiddenCount) {
 		return 0
 	}
 	var sums, totals [2]float64
@@ -100,75 +93,6 @@ func (a *attacker) computeLogRatio(o *observation) float64 {
 // computeLikelihood returns the probability of o given hiddenCount, up to a constant factor.
 func (a *attacker) computeLikelihood(o *observation, hiddenCount int) float64 {
 	realCount := int(o.knownCount) + hiddenCount
-	s := a.getSelection(realCount)
-	switch {
-	case s.isOverflow != o.isOverflow || a.countAttempts(realCount) != int(o.attemptCount):
-		return 0
-	case a.groupCount == 2 && hiddenCount != int(o.hiddenCount): // two groups know all three masks
-		return 0
-	case a.groupCount > 0:
-		return float64(countRotations(o.decoys, s.selectedCount, len(s.isSelected)))
-	}
-	likelihood, usedCount, unusedCount := 1.0, s.selectedCount, int(o.context.acceptedDecoyCount)-s.selectedCount
-	for _, decoy := range o.decoys {
-		remainingCount := &unusedCount
-		if decoy.isUsed {
-			remainingCount = &usedCount
-		}
-		likelihood *= float64(max(0, *remainingCount))
-		*remainingCount--
-	}
-	return likelihood
-}
-
-// countRotations returns the number of cyclic intervals of selectedCount positions that agree with decoys.
-func countRotations(decoys []suppliedDecoy, selectedCount, positionCount int) (rotationCount int) {
-	for len(decoys) > 0 && decoys[len(decoys)-1].position >= positionCount {
-		decoys = decoys[:len(decoys)-1]
-	}
-	if len(decoys) == 0 {
-		return positionCount
-	}
-	getDistance := func(from, to suppliedDecoy) int { return (to.position-from.position+positionCount-1)%positionCount + 1 }
-	var before, first, last, after suppliedDecoy
-	for index, decoy := range decoys {
-		switch next := decoys[(index+1)%len(decoys)]; {
-		case decoy.isUsed && next.isUsed:
-			rotationCount += max(0, getDistance(decoy, next)-(positionCount-selectedCount))
-		case decoy.isUsed:
-			last, after = decoy, next
-		case next.isUsed:
-			before, first = decoy, next
-		default:
-			rotationCount += max(0, getDistance(decoy, next)-selectedCount)
-		}
-	}
-	if !first.isUsed {
-		return rotationCount
-	}
-	return max(0, min(getDistance(before, first), getDistance(before, after)-selectedCount)-max(0, getDistance(before, last)-selectedCount))
-}
-
-func TestRotationCountMatchesEnumeration(t *testing.T) {
-	const positionCount = 16
-	generator := rand.New(rand.NewPCG(1, 0))
-	for range 2000 {
-		selectedCount, positions := generator.IntN(positionCount/2+1), generator.Perm(2 * positionCount)[:generator.IntN(10)]
-		slices.Sort(positions)
-		listDecoys := func(rotation int) (decoys []suppliedDecoy) {
-			for _, position := range positions {
-				decoys = append(decoys, suppliedDecoy{position, position < positionCount && (position+rotation)%positionCount < selectedCount})
-			}
-			return decoys
-		}
-		decoys, expected := listDecoys(generator.IntN(positionCount)), 0
-		for rotation := range positionCount {
-			if slices.Equal(decoys, listDecoys(rotation)) {
-				expected++
-			}
-		}
-		if actual := countRotations(decoys, selectedCount, positionCount); actual != expected {
-			t.Fatalf("countRotations(%v, %d) is %d, expected %d", decoys, selectedCount, actual, expected)
-		}
-	}
+	knowsCount := a.groupCount == 2 // two groups know all three masks
+	return selectIf(a.isOverflow(realCount) == o.isOverflow && a.countAttempts(realCount) == int(o.attemptCount) && (!knowsCount || hiddenCount == int(o.hiddenCount)), 1.0)
 }

@@ -23,13 +23,12 @@ func (e experiment) checkAnonymity(attacker coalition, targetRate float64) error
 	return nil
 }
 
-// A supplier learns whether its decoy was used, which depends on the number of real entries.
-func TestKnownIssueSuppliersRecognizeABusyMember(t *testing.T) {
+// No member takes part in the decoys, so a member sees only what the chain shows.
+func TestRivalDoesNotRecognizeABusyMember(t *testing.T) {
 	testutil.SkipIfShort(t)
 	for _, rosterSize := range []int{12, 300} {
 		t.Run(fmt.Sprint("one member of ", rosterSize), func(t *testing.T) {
-			e := experiment{getPrimitives(rosterSize), cut, meanLoad}
-			testutil.ExpectFailure(t, errMemberRecognized, e.checkAnonymity(rival, busiestRate))
+			testutil.RequireSuccess(t, experiment{getPrimitives(rosterSize), cut, meanLoad}.checkAnonymity(rival, busiestRate))
 		})
 	}
 }

@@ -31,8 +31,6 @@ type deviation struct {
 	isStale bool
 	// excludedPercent of the members are excluded. Equal values of exclusionSeed select the same ones.
 	excludedPercent, exclusionSeed uint64
-	// hasSilencedSuppliers leaves the least number of decoys, which includes those of all colluders.
-	hasSilencedSuppliers bool
 	// hasQueuePerRound is needed in FIFO order, where a good round saves later entries than the void ones before it.
 	hasQueuePerRound bool
 }
@@ -143,7 +141,7 @@ const (
 // refillBatches keeps batchCount members posting batches without a break.
 func (l *modelLedger) refillBatches(batchCount int) {
 	for index := range batchCount {
-		if m := l.getMember(firstBatchAuthor + index); m.batch.queuedCount < ledger.MaxWriteCount {
+		if m := l.getMember(firstBatchAuthor + index); m.batch.queuedCount < ledger.DefaultWriteCount {
 			m.submitEntries(&m.batch, l.round, batchEntryCount)
 		}
 	}
@@ -179,7 +177,7 @@ func (l *modelLedger) finishRound(realCount int, others []*modelMember) {
 		return
 	}
 	peeled := &peeledTable{state: ledger.TableOverflowed}
-	if !l.getSelection(realCount).isOverflow {
+	if !l.isOverflow(realCount) {
 		peeled = l.getTable(tableShape{l.countAttempts(realCount), d.garbageCount, sampleIndex, d.jamKind, d.corruption})
 	}
 	l.tip = ledger.Header{

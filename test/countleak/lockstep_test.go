@@ -9,10 +9,11 @@ import (
 	"strings"
 	"testing"
 
-	"meridian.example/meridian/internal/crypto/table"
+	"meridian.example/meridian/internal/crypto/attempt"
 	"meridian.example/meridian/internal/member/private/writer"
 	"meridian.example/meridian/internal/member/public"
 	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/protocol/combine"
 	"meridian.example/meridian/internal/server/telemetry"
 	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/ledger"
@@ -26,10 +27,14 @@ type capture struct {
 	*lockstep.Cluster
 	submissions lockstep.Submissions
 	sums        map[uint64][ledger.GroupCount][]byte
-	// paddingSizes is the total size of the padding protocol's messages.
+	// paddingSizes is the total size of the session's messages between the hellos and the commitments.
 	paddingSizes map[uint64]int
 	// excluded lists the submissions whose late part did not reach group 0.
 	excluded map[lockstep.SubmissionID]bool
+}
+
+func isSum(frame *lockstep.Frame) bool {
+	return frame.SessionStep != nil && frame.SessionStep.Message.Step == combine.StepSum
 }
 
 func startCapture(t *testing.T) *capture {
@@ -39,12 +44,13 @@ func startCapture(t *testing.T) *capture {
 		switch id, _, isPart := frame.GetSubmission(); {
 		case isPart:
 			frame.IsDropped = c.excluded[id] && frame.Kind == protocol.KindLatePart && frame.To.Server.Group == 0
-		case frame.PaddingStep != nil:
-			c.paddingSizes[frame.PaddingStep.Round] += len(frame.PaddingStep.Message.Body)
-		case frame.GroupSum != nil:
-			sums := c.sums[frame.GroupSum.Round]
-			sums[frame.From.Server.Group] = frame.GroupSum.Cells
-			c.sums[frame.GroupSum.Round] = sums
+		case isSum(frame):
+			const saltSize = 32
+			sums := c.sums[frame.SessionStep.Round]
+			sums[frame.From.Server.Group] = frame.SessionStep.Message.Body[saltSize:]
+			c.sums[frame.SessionStep.Round] = sums
+		case frame.SessionStep != nil && frame.SessionStep.Message.Step != combine.StepCommitment && frame.SessionStep.Message.Step != combine.StepHello:
+			c.paddingSizes[frame.SessionStep.Round] += len(frame.SessionStep.Message.Body)
 		}
 	})
 	c.RunRounds(2)
@@ -52,24 +58,23 @@ func startCapture(t *testing.T) *capture {
 }
 
 // listRealAttempts opens all three shares of each accepted submission, which no attacker can.
-func (c *capture) listRealAttempts(round uint64) (attempts [][]byte) {
+func (c *capture) listRealAttempts(round uint64) (attempts []attempt.Attempt) {
 	for member := range lockstepMemberCount {
 		id := lockstep.SubmissionID{Round: round, Member: member}
 		if parts := c.submissions[id]; !c.excluded[id] && parts.Late[0] != nil {
-			attempts = append(attempts, table.Decode(c.GetTableContext(round), c.ExpandWrite(id, parts)).Ciphertexts...)
+			attempts = append(attempts, c.GetFormat(round).Decode(c.ExpandWrite(id, parts)).Attempts...)
 		}
 	}
 	return attempts
 }
 
 // listTableAttempts returns what a group decodes from the three sums.
-func (c *capture) listTableAttempts(round uint64) [][]byte {
-	context := c.GetTableContext(round)
-	cells := make([]byte, context.Geometry.TableSize())
+func (c *capture) listTableAttempts(round uint64) []attempt.Attempt {
+	cells := make([]byte, c.GetFormat(round).GetTableSize())
 	for _, sum := range c.sums[round] {
 		subtle.XORBytes(cells, cells, sum)
 	}
-	return table.Decode(context, cells).Ciphertexts
+	return c.GetFormat(round).Decode(cells).Attempts
 }
 
 // roundView is the part of a round that the model predicts from its real count.
@@ -90,7 +95,7 @@ func TestModelMatchesRealProtocol(t *testing.T) {
 	l.tip = c.ReadLatestBlock().Header
 	l.round, l.schedule = l.tip.Round, l.schedule.Append(&l.tip)
 	c.FilterSent(func(frame *lockstep.Frame) {
-		frame.IsDropped = l.deviation.isCancelled && frame.GroupSum != nil && frame.From.Server.Group == 0
+		frame.IsDropped = l.deviation.isCancelled && isSum(frame) && frame.From.Server.Group == 0
 	})
 	var alarm overflowAlarm
 	realCounts, paddingSizes := map[int]bool{}, map[int]bool{}
@@ -103,20 +108,18 @@ func TestModelMatchesRealProtocol(t *testing.T) {
 		c.RunRounds(1)
 		realAttempts, attempts, header := c.listRealAttempts(l.round), c.listTableAttempts(l.round), c.ReadLatestBlock().Header
 		actual := roundView{len(attempts), 0, header.Round, header.EntryCount, header.GetRate(), header.Table}
-		for _, attempt := range attempts {
-			actual.usedDecoyCount += selectIf(!slices.ContainsFunc(realAttempts, func(other []byte) bool { return slices.Equal(other, attempt) }), 1)
+		for _, decoded := range attempts {
+			actual.usedDecoyCount += selectIf(!slices.Contains(realAttempts, decoded), 1)
 		}
-		// A coalition of all members supplies every decoy.
-		o := (&variant{coalition: coalition{memberCount: lockstepMemberCount}}).observeRound(l, roundContext{acceptedDecoyCount: uint16(l.decoyCount)}, 0, len(realAttempts))
+		o := new(variant).observeRound(l, roundContext{}, 0, len(realAttempts))
 		l.finishRound(len(realAttempts), nil)
-		usedDecoys := slices.DeleteFunc(o.decoys, func(d suppliedDecoy) bool { return !d.isUsed })
-		if expected := (roundView{int(o.attemptCount), len(usedDecoys), l.tip.Round, l.tip.EntryCount, l.tip.GetRate(), l.tip.Table}); actual != expected {
+		if expected := (roundView{int(o.attemptCount), max(0, int(o.attemptCount)-len(realAttempts)), l.tip.Round, l.tip.EntryCount, l.tip.GetRate(), l.tip.Table}); actual != expected {
 			t.Fatalf("%s for %d real attempts: %+v, expected %+v", viewMismatch, len(realAttempts), actual, expected)
 		}
-		realCounts[min(len(realAttempts), len(l.selections)-1)], paddingSizes[c.paddingSizes[l.round]] = true, true
+		realCounts[min(len(realAttempts), l.parameters.GetAttemptCount()+1)], paddingSizes[c.paddingSizes[l.round]] = true, true
 		alarm.addTable(o.isOverflow)
 	}
-	testutil.RequireEqual(t, "distinct real counts", len(realCounts), len(l.selections))
+	testutil.RequireEqual(t, "distinct real counts", len(realCounts), l.parameters.GetAttemptCount()+2)
 	testutil.RequireEqual(t, fmt.Sprint("distinct sizes of padding messages among ", slices.Collect(maps.Keys(paddingSizes))), len(paddingSizes), 1)
 	testutil.RequireEqual(t, "member alarm", c.Members[1].HasAlarm(public.AlarmOverflow), alarm.isRaisedByMember)
 	testutil.RequireEqual(t, "server alarm", strings.Contains(c.Servers[ledger.ServerID{Group: 1}].Log.String(), string(telemetry.AlarmOverflowedTables)), alarm.isRaisedByServer)
@@ -125,7 +128,7 @@ func TestModelMatchesRealProtocol(t *testing.T) {
 func TestRealProtocolWithoutPaddingDiffersFromModel(t *testing.T) {
 	testutil.SkipIfShort(t)
 	skipUnlessLong(t)
-	overlay := testutil.WriteOverlay(t, testutil.ReplaceSource("internal/server/aggregator/padding.go", "range result.Decoys", "$0[:0]"))
+	overlay := testutil.WriteOverlay(t, testutil.ReplaceSource("internal/protocol/combine/reveal.go", "s.decoys.AddTo(s.table,", "s.decoys.AddTo(bytes.Clone(s.table),"))
 	output, err := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-run", "TestModelMatchesRealProtocol", ".").CombinedOutput()
 	if !strings.Contains(string(output), viewMismatch) {
 		t.Errorf("the result is %v, expected %q:\n%s", err, viewMismatch, output)

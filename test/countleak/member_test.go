@@ -85,7 +85,7 @@ func (m *modelMember) sendAttempts(round uint64, rosterSize int, admission ledge
 	}
 	m.rule.StartRound(round, rosterSize)
 	writeCount, readyCount := selectIf(m.source.Uint64()%ledger.ProbabilityOne < uint64(admission.Probability), int(admission.Allowance)), 0
-	readyCounts := make([]int, 0, ledger.MaxWriteCount)
+	readyCounts := make([]int, 0, ledger.DefaultWriteCount)
 	for index := 0; index < len(m.singles) && readyCount < writeCount; index++ {
 		readyCounts = append(readyCounts, m.countReady(&m.singles[index]))
 		readyCount += readyCounts[index]

@@ -8,7 +8,7 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-// Without an overflow, four colluders learn only what any four suppliers do. The long run also checks the AUC.
+// Without an overflow, four colluders learn nothing. The long run also checks the AUC.
 func TestTablesLeaveRoomForFourColluders(t *testing.T) {
 	testutil.SkipIfShort(t)
 	cancelledTables := singleStrategies[slices.IndexFunc(singleStrategies, func(s strategy) bool { return s.name == "cancelled tables" })]

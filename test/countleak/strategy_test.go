@@ -42,14 +42,13 @@ func newCorruptionStrategy(cellPercent, forgedPercent int) strategy {
 	})
 }
 
-// silencedPercent is the part of 6,000 members that supplies 3K decoys, rounded up.
-const silencedPercent = 7
+const randomExclusionPercent = 7
 
 // newExclusionStrategy excludes a fresh random subset in each round. The suspect is member getSuspect(seed).
 func newExclusionStrategy(name string, roundCount, excludedPercent uint64) strategy {
 	return strategy{name, attackRound + roundCount, func(seed, round uint64) (d deviation) {
 		if round >= attackRound {
-			d = deviation{excludedPercent: excludedPercent, exclusionSeed: seed<<20 + round, hasSilencedSuppliers: excludedPercent >= silencedPercent}
+			d = deviation{excludedPercent: excludedPercent, exclusionSeed: seed<<20 + round}
 			d.isSuspectExcluded = d.isExcluded(getSuspect(seed))
 		}
 		return d
@@ -88,8 +87,8 @@ var (
 			return deviation{isCancelled: elapsed%10 <= elapsed/10%3}
 		}),
 		newCutStrategy("withheld blocks", cutRoundCount, func(elapsed uint64) deviation { return deviation{isStale: elapsed%40 < 5} }),
-		newCutStrategy("silenced suppliers", cutRoundCount, func(elapsed uint64) deviation {
-			return deviation{hasSilencedSuppliers: true, excludedPercent: silencedPercent, exclusionSeed: elapsed}
+		newCutStrategy("random exclusions", cutRoundCount, func(elapsed uint64) deviation {
+			return deviation{excludedPercent: randomExclusionPercent, exclusionSeed: elapsed}
 		}),
 	}
 

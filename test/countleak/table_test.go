@@ -35,15 +35,15 @@ func skipUnlessLong(t *testing.T) {
 	}
 }
 
-// cell is the result of one coalition against one target rate.
-type cell struct {
+// measurement is the result of one coalition against one target rate.
+type measurement struct {
 	variant
 	auc, tenOutageAUC estimate
 	// overflowCount is a mean per trial, and alarmFraction the fraction of trials with an overflow alarm.
 	overflowCount, alarmFraction float64
 }
 
-func (c cell) String() string {
+func (c measurement) String() string {
 	return fmt.Sprintf("%-16s %.1f/s: AUC %v, ten outages %v, %.3f overflows, alarm in %.0f%%", c.name, c.targetRate, c.auc, c.tenOutageAUC, c.overflowCount, 100*c.alarmFraction)
 }
 
@@ -69,7 +69,7 @@ func (e *experiment) trainAttackers(pairCount int, coalitions []coalition, rates
 	return attackers, variants
 }
 
-func (e *experiment) measureCells(pairCount int, coalitions []coalition, rates []float64) []cell {
+func (e *experiment) measureCells(pairCount int, coalitions []coalition, rates []float64) []measurement {
 	attackers, variants := e.trainAttackers(min(1+pairCount/4, 48), coalitions, rates)
 	scores, alarms := make([][]float64, len(variants)), make([][]overflowAlarm, len(variants))
 	for index := range variants {
@@ -80,10 +80,10 @@ func (e *experiment) measureCells(pairCount int, coalitions []coalition, rates [
 			scores[index][trial], alarms[index][trial] = attackers[index/2].scoreTranscript(&t), t.alarm
 		}
 	})
-	cells := make([]cell, len(attackers))
+	cells := make([]measurement, len(attackers))
 	for index := range cells {
 		negatives, positives := scores[2*index], scores[2*index+1]
-		c := cell{variant: variants[2*index], auc: estimateAUC(negatives, positives)}
+		c := measurement{variant: variants[2*index], auc: estimateAUC(negatives, positives)}
 		if *trialCount > 0 {
 			c.tenOutageAUC = estimateRepeatedAUC(negatives, positives, 10)
 		}
@@ -121,7 +121,7 @@ func checkPlantedLeak(t *testing.T, e experiment, pairCount int, coalitions []co
 }
 
 // reportCells logs and returns the cells of e.
-func reportCells(t *testing.T, e experiment, pairCount int, coalitions []coalition) []cell {
+func reportCells(t *testing.T, e experiment, pairCount int, coalitions []coalition) []measurement {
 	t.Helper()
 	cells := e.measureCells(pairCount, coalitions, targetRates)
 	for _, c := range cells {

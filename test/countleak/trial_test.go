@@ -25,13 +25,6 @@ type variant struct {
 	isSuspect  bool
 }
 
-// suppliedDecoy is what a supplier learns. Only a group knows the position, which is at
-// least 2K if the coin did not pick the decoy.
-type suppliedDecoy struct {
-	position int
-	isUsed   bool
-}
-
 // observation is one round as the attacker sees it, except for hiddenCount.
 type observation struct {
 	context roundContext
@@ -41,7 +34,6 @@ type observation struct {
 	// attemptCount is the exact content of the table, which bounds what its collisions reveal.
 	attemptCount int16
 	isOverflow   bool
-	decoys       []suppliedDecoy // ascending in position
 }
 
 // transcript is the result of one variant.
@@ -156,7 +148,7 @@ func (e *experiment) runSharedLedger(seed uint64, runs []variantRun) (diverged [
 			case d.isPaused || d.isCancelled && run.groupCount == 0:
 				return false
 			case d.isCancelled:
-			case o.isOverflow != l.getSelection(sharedCount).isOverflow:
+			case o.isOverflow != l.isOverflow(sharedCount):
 				diverged = append(diverged, run)
 				return true
 			default:
@@ -187,28 +179,8 @@ func (v *variant) observeRound(l *modelLedger, context roundContext, knownCount,
 		threshold := 2 + min(targetCount, allowance)/2
 		knownCount += min(max(0, l.parameters.GetAttemptCount()-threshold-knownCount), v.memberCount*allowance)
 	}
-	s := l.getSelection(knownCount + hiddenCount)
-	o := observation{
+	return observation{
 		context: context, knownCount: int16(knownCount), hiddenCount: int16(hiddenCount),
-		attemptCount: int16(l.countAttempts(knownCount + hiddenCount)), isOverflow: s.isOverflow,
+		attemptCount: int16(l.countAttempts(knownCount + hiddenCount)), isOverflow: l.isOverflow(knownCount + hiddenCount),
 	}
-	if v.memberCount > 0 && !s.isOverflow {
-		o.decoys = drawSuppliedDecoys(l, s, l.countSuppliedDecoys(l.round, v.memberCount), int(context.acceptedDecoyCount))
-	}
-	return o
-}
-
-// drawSuppliedDecoys draws a fresh coin and rotation for the cached selection s.
-func drawSuppliedDecoys(l *modelLedger, s *selection, decoyCount, acceptedDecoyCount int) (decoys []suppliedDecoy) {
-	var source rand.PCG
-	source.Seed(^l.seed, l.round)
-	rotation := int(source.Uint64() >> 33)
-	for len(decoys) < decoyCount {
-		position := int(source.Uint64()>>1) % acceptedDecoyCount
-		if !slices.ContainsFunc(decoys, func(d suppliedDecoy) bool { return d.position == position }) {
-			decoys = append(decoys, suppliedDecoy{position, position < len(s.isSelected) && s.isSelected[(position+rotation+s.firstPosition)%len(s.isSelected)]})
-		}
-	}
-	slices.SortFunc(decoys, func(a, b suppliedDecoy) int { return a.position - b.position })
-	return decoys
 }

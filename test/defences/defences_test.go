@@ -40,6 +40,12 @@ func newRemoval(name, testPackage, testName, path string, texts ...string) remov
 
 var removals = []removal{
 	// Keys and second tables.
+	newRemoval("the audit counts lists under other keys", "internal/server/aggregator", "TestFailoverAfterTheSubmissionsOpensNoTable",
+		"internal/server/aggregator/audit.go", "list.Keys != digest", "$0 && false"),
+	newRemoval("keys change until the take", "internal/member/public", "TestFinalKeysIgnoreLaterFrames",
+		"internal/member/public/session_keys.go", "isFinal && k.selected.round == round", "$0 && false"),
+	newRemoval("the latest frame always wins", "test/adversary", "TestOneServerWithOtherKeysCostsNoRound",
+		"internal/member/public/session_keys.go", "announced[0], announced[1])", "announced[1], announced[1])"),
 	newRemoval("audit lists may name other keys", combinePackage, "TestOtherKeysForSomeMembersAreCaught",
 		combinePackage+"/session.go", "digest != context.GetDigest()", "$0 && false"),
 	newRemoval("workers list submissions under other keys", submissionPackage, "TestSubmissionUnderOtherKeysIsNotListed",

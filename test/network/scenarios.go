@@ -19,9 +19,7 @@ const (
 	maxAuthorRate = 4.3
 )
 
-// Each of scaledMemberCount members supplies more decoys than one of fullMemberCount. With
-// scaledWriteCount writes its upload is about the same, which a lossy path requires.
-const scaledMemberCount, scaledWriteCount = 300, 4
+const scaledMemberCount = 300
 
 // topology is the machines of a scenario and their links.
 type topology struct {
@@ -56,11 +54,7 @@ func (t topology) splitRoster() (near, far devnet.MemberRange) {
 }
 
 func (t topology) getParameters() ledger.Parameters {
-	parameters := ledger.DefaultParameters().WithRosterSize(t.memberCount)
-	if t.isScaled {
-		parameters.WriteCount = scaledWriteCount
-	}
-	return parameters
+	return ledger.DefaultParameters().WithRosterSize(t.memberCount)
 }
 
 // getLinkRates returns the rates of a server's links without a fault.
@@ -74,14 +68,8 @@ func (t topology) getLinkRates() (egress, ingress emulator.LinkRates) {
 }
 
 // computeGroupInputSize returns the bytes that the members send to a group in a round.
-// It is not proportional to memberCount, because any roster supplies the same number of decoys.
-func (t topology) computeGroupInputSize() (size float64) {
-	parameters := t.getParameters()
-	round := submission.Round{Configuration: &ledger.Configuration{Parameters: parameters, Members: make([]ledger.Member, t.memberCount)}}
-	for member := range uint32(t.memberCount) {
-		size += float64(submission.GetEarlySize(parameters, submission.CountDecoys(round, member)) + submission.GetLateSize(parameters))
-	}
-	return size
+func (t topology) computeGroupInputSize() float64 {
+	return float64(t.memberCount * (submission.GetEarlySize(t.getParameters()) + submission.GetLateSize(t.getParameters())))
 }
 
 // getEntryRate returns the highest rate at which neither the table nor the busiest

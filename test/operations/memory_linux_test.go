@@ -74,7 +74,7 @@ func TestStalledClientsKeepAServerWithinItsMemory(t *testing.T) {
 		certificate := tls.Certificate{Certificate: [][]byte{must.Get(x509.CreateCertificate(rand.Reader, template, template, key.Public(), key))}, PrivateKey: key}
 		return tls.Client(dialListener(index), &tls.Config{InsecureSkipVerify: true, NextProtos: []string{transport.ApplicationProtocol}, Certificates: []tls.Certificate{certificate}})
 	}
-	partSize := submission.GetEarlySize(cluster.Genesis.Configuration.Parameters, 0)
+	partSize := submission.GetEarlySize(cluster.Genesis.Configuration.Parameters)
 	incompletePart := string(binary.BigEndian.AppendUint32([]byte{byte(protocol.KindEarlyPart)}, uint32(partSize))) + strings.Repeat("a", partSize-1)
 	formatChange := func(memberCount int) string { return `{"admit":[` + strings.Repeat("{},", memberCount-1) + "{}]}" }
 	emptyMembers := formatChange(8*ledger.MaxChangeSize/3 - 10)

@@ -229,7 +229,7 @@ func (b *testbed) collectResults(subjects []*subject, f fault, schedule leakchec
 			memberSchedule := schedule
 			memberSchedule.Start = schedule.Start.Add(b.getSendPhase(s.Member))
 			period := leakcheck.Period{Member: s.Index, Samples: leakcheck.ExtractSamples(packets, b.groups, memberSchedule)}
-			regularCount := b.sizes.countRegularRounds(period.Samples, s.Index, b.Genesis.Configuration.RoundAt(schedule.Start))
+			regularCount := b.sizes.countRegularRounds(period.Samples)
 			parts, err := b.sizes.checkFrameSizes(packets)
 			if err := errors.Join(err, checkFrameCounts(parts, memberSchedule)); err != nil {
 				b.t.Errorf("%s in scenario %q, active %t: %v", s.Name, r.scenario, s.isActive, err)

@@ -51,10 +51,9 @@ func newFrameType(kind node.Kind, bodySize int) frameType {
 // each connection with a submission carries only frames of the expected sizes after
 // its TLS handshake. The result does not depend on timing.
 type sizeChecker struct {
-	genesis                                            *ledger.Genesis
-	late, welcome, report, summary, keySummary, stripe frameType
-	uploadTypes, downloadTypes                         []frameType
-	connections                                        map[leakcheck.Flow]*connectionState
+	early, late, welcome, keys, report, summary, keySummary, stripe frameType
+	uploadTypes, downloadTypes                                      []frameType
+	connections                                                     map[leakcheck.Flow]*connectionState
 }
 
 type connectionState struct {
@@ -82,28 +81,25 @@ type sentPart struct {
 func newSizeChecker(genesis *ledger.Genesis) *sizeChecker {
 	configuration, p := genesis.Configuration, genesis.Configuration.Parameters
 	s := &sizeChecker{
-		genesis: genesis, connections: map[leakcheck.Flow]*connectionState{},
-		late:       newFrameType(protocol.KindLatePart, protocol.SubmissionHeaderSize+submission.GetLateSize(p)),
-		welcome:    newFrameType(protocol.KindWelcome, protocol.WelcomeSize),
-		report:     newFrameType(protocol.KindSummary, protocol.ReportSize),
-		summary:    newFrameType(protocol.KindSummary, protocol.ReportSize+delivery.GetAnnouncementSize(0)),
-		keySummary: newFrameType(protocol.KindSummary, protocol.ReportSize+delivery.GetAnnouncementSize(p.GetAttemptCount())),
-		stripe:     newFrameType(protocol.KindStripe, delivery.GetStripeSize(p, 1)),
+		connections: map[leakcheck.Flow]*connectionState{},
+		late:        newFrameType(protocol.KindLatePart, protocol.SubmissionHeaderSize+submission.GetLateSize(p)),
+		early:       newFrameType(protocol.KindEarlyPart, protocol.SubmissionHeaderSize+submission.GetEarlySize(p)),
+		keys:        newFrameType(protocol.KindSessionKeys, protocol.MemberKeysSize),
+		welcome:     newFrameType(protocol.KindWelcome, protocol.WelcomeSize),
+		report:      newFrameType(protocol.KindSummary, protocol.ReportSize),
+		summary:     newFrameType(protocol.KindSummary, protocol.ReportSize+delivery.GetAnnouncementSize(0)),
+		keySummary:  newFrameType(protocol.KindSummary, protocol.ReportSize+delivery.GetAnnouncementSize(p.GetAttemptCount())),
+		stripe:      newFrameType(protocol.KindStripe, delivery.GetStripeSize(p, 1)),
 	}
 	// findFrames prefers earlier types, and several small frames can add up to a larger one.
-	s.downloadTypes = []frameType{s.stripe, s.keySummary, s.summary, s.report, s.welcome}
-	maxDecoyCount := submission.GetMaxDecoyCount(configuration)
-	s.uploadTypes = []frameType{s.getEarlyType(maxDecoyCount), s.getEarlyType(maxDecoyCount - 1), s.late}
+	s.downloadTypes = []frameType{s.stripe, s.keySummary, s.keys, s.summary, s.report, s.welcome}
+	s.uploadTypes = []frameType{s.early, s.late}
 	// A member proves its tip to a worker that has not reported it. A quorum is two replicas of each group.
 	for signatureCount := 2 * ledger.GroupCount; signatureCount <= len(configuration.ListReplicas()); signatureCount++ {
 		proof := witness.NewFrame(witness.KindProof, witness.Proof{{Certificate: make(ledger.Certificate, signatureCount)}})
 		s.uploadTypes = append(s.uploadTypes, newFrameType(proof.Kind, len(proof.Body)))
 	}
 	return s
-}
-
-func (s *sizeChecker) getEarlyType(decoyCount int) frameType {
-	return newFrameType(protocol.KindEarlyPart, protocol.SubmissionHeaderSize+submission.GetEarlySize(s.genesis.Configuration.Parameters, decoyCount))
 }
 
 // findFrames returns at most maxCount frames whose sizes add up to size, in the reverse order of types.
@@ -199,8 +195,8 @@ func (s *sizeChecker) checkUpload(c *connectionState, size int) []frameType {
 	return frames
 }
 
-// checkDownload requires a welcome first and at most two in all. Every other frame
-// follows the first submission.
+// checkDownload requires a welcome first and at most two in all. Every other frame,
+// except session keys, follows the first submission.
 func (s *sizeChecker) checkDownload(c *connectionState, size int) error {
 	if !c.isEstablished || size == 0 {
 		return nil
@@ -210,6 +206,7 @@ func (s *sizeChecker) checkDownload(c *connectionState, size int) error {
 		switch {
 		case frame == s.welcome:
 			c.welcomeCount++
+		case frame == s.keys && c.welcomeCount > 0:
 		case c.welcomeCount == 0 || !c.hasSubmitted:
 			return fmt.Errorf("a frame of kind %d precedes the welcome or the first submission", frame.kind)
 		case frame == s.stripe:
@@ -246,13 +243,13 @@ func checkFrameCounts(parts []sentPart, schedule leakcheck.Schedule) error {
 	return nil
 }
 
-// countRegularRounds counts the rounds with exactly three late parts, three early parts with
-// the decoys of the public schedule, three summaries and one stripe.
-func (s *sizeChecker) countRegularRounds(samples []leakcheck.Sample, member int, firstRound uint64) (count int) {
-	for index, sample := range samples {
-		next := submission.Round{LedgerID: s.genesis.LedgerID(), Configuration: s.genesis.Configuration, Number: firstRound + uint64(index) + 1}
-		if int(sample[leakcheck.UploadBytes]) == ledger.GroupCount*(s.late.size+s.getEarlyType(submission.CountDecoys(next, uint32(member))).size) &&
-			int(sample[leakcheck.DownloadBytes]) == 2*s.summary.size+s.keySummary.size+s.stripe.size {
+// countRegularRounds counts the rounds with exactly three late parts, three early parts, three
+// summaries, one stripe, and session keys on no connection or on each.
+func (s *sizeChecker) countRegularRounds(samples []leakcheck.Sample) (count int) {
+	const connectionCount = 2 * ledger.GroupCount
+	for _, sample := range samples {
+		surplus := int(sample[leakcheck.DownloadBytes]) - 2*s.summary.size - s.keySummary.size - s.stripe.size
+		if int(sample[leakcheck.UploadBytes]) == ledger.GroupCount*(s.late.size+s.early.size) && (surplus == 0 || surplus == connectionCount*s.keys.size) {
 			count++
 		}
 	}
@@ -263,7 +260,7 @@ func TestSizeCheck(t *testing.T) {
 	genesis := ledgertest.New(ledgertest.Options{MemberCount: longMemberCount, Parameters: newParameters(0, false)}).Genesis
 	s := newSizeChecker(genesis)
 	// Uploads have negative sizes.
-	early, late, welcome, summary, stripe := -s.uploadTypes[1].size, -s.late.size, s.welcome.size, s.keySummary.size, s.stripe.size
+	early, late, welcome, summary, stripe := -s.early.size, -s.late.size, s.welcome.size, s.keySummary.size, s.stripe.size
 	repeatAfterStart := func(count int, sizes ...int) []int {
 		return append([]int{welcome, late}, slices.Repeat(sizes, count)...)
 	}
@@ -293,6 +290,8 @@ func TestSizeCheck(t *testing.T) {
 		"coalesced third welcome":   {[]int{2 * welcome, late, summary + welcome}, false},
 		"early third welcome":       {[]int{welcome, welcome, welcome, late}, false},
 		"two late welcomes":         {[]int{welcome, late, summary + welcome, welcome}, false},
+		"session keys":              {[]int{welcome + s.keys.size, late, s.keys.size}, true},
+		"long session keys":         {[]int{welcome, late, s.keys.size + 1}, false},
 		"no welcome":                {[]int{late, summary}, false},
 		"summary before submission": {[]int{welcome, summary, late}, false},
 		"long summary":              {[]int{welcome, late, summary + 1}, false},

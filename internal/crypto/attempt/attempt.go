@@ -1,6 +1,6 @@
 // Package attempt encrypts an entry so that it is readable only with decryption shares from all
 // three groups, and so that every byte string of the right size is a valid attempt. A random
-// string is therefore a perfect decoy. No node uses it yet; see journal/protocol-4.md.
+// string is therefore a perfect decoy.
 //
 // A member calls [NewEncrypter] once a round, and [Encrypter.Encrypt] for each entry. For a
 // candidate, each replica calls [NewBatch], [Batch.CreateShares] for its own group,

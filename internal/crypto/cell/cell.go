@@ -1,5 +1,5 @@
 // Package cell puts attempts into the cells of a table, with a tag of degree 2 that the
-// aggregators can compute on shares of a decoy. No node uses it yet; see journal/protocol-4.md.
+// aggregators can compute on shares of a decoy.
 //
 //	cell = attempt (1,128) || slot (8) || tag (16)
 //

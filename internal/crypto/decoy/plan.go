@@ -1,5 +1,5 @@
 // Package decoy lets the three aggregators of a round compute K decoys that none of them can
-// recognize. No node uses it yet; see journal/protocol-4.md.
+// recognize.
 //
 // A decoy is a valid cell of package cell with a uniform attempt and slot. The decoys form the
 // bundles of package selection, each with a secret bit. Everything is in replicated secret sharing

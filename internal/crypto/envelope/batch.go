@@ -153,7 +153,6 @@ func (b *Batch) Decrypt() []Plaintext {
 		ciphertext := b.ciphertexts[index]
 		key := deriveCipherKey(b.context, ciphertext[ephemeralOffset:bodyOffset], shared)
 		if plaintext, isValid := decodeBody(b.context, applyKeystream(key, ciphertext[bodyOffset:proofOffset])); isValid {
-			plaintext.Index, plaintext.CipherKey = index, key
 			plaintexts[index] = plaintext
 		}
 	})

@@ -44,19 +44,14 @@ func TestBatchRoundTrip(t *testing.T) {
 				t.Fatalf("count %d: %v", count, err)
 			}
 		}
-		if !hasEntries(batch, batch.Decrypt(), expected) {
+		if !hasEntries(batch.Decrypt(), expected) {
 			t.Errorf("count %d: the plaintexts differ from the encrypted entries", count)
 		}
 	}
 }
 
-// hasEntries reports whether actual, and the encrypted entries of batch under the keys
-// in actual, both give the entries of expected.
-func hasEntries(batch *Batch, actual, expected []Plaintext) bool {
-	return slices.EqualFunc(actual, expected, func(a, e Plaintext) bool {
-		publicKey, payload := DecryptEntry(new(EntryBuffer), a.CipherKey, (*[EncryptedEntrySize]byte)(AppendEncryptedEntry(nil, batch.ciphertexts[a.Index])))
-		return a.PublicKey == e.PublicKey && publicKey == e.PublicKey && bytes.Equal(a.Payload, e.Payload) && bytes.Equal(payload, e.Payload)
-	})
+func hasEntries(actual, expected []Plaintext) bool {
+	return slices.EqualFunc(actual, expected, func(a, e Plaintext) bool { return a.PublicKey == e.PublicKey && bytes.Equal(a.Payload, e.Payload) })
 }
 
 func TestDecryptDropsInvalidPlaintexts(t *testing.T) {
@@ -78,7 +73,7 @@ func TestDecryptDropsInvalidPlaintexts(t *testing.T) {
 	} {
 		invalid := encryptBody(f.context, body, f.generateBytes(uniformSize))
 		batch, _ := f.createAllShares([][]byte{ciphertexts[0], invalid, ciphertexts[1]})
-		if actual := batch.Decrypt(); !hasEntries(batch, actual, expected) {
+		if actual := batch.Decrypt(); !hasEntries(actual, expected) {
 			t.Errorf("%s: got %d plaintexts, expected the 2 valid ones", name, len(actual))
 		}
 	}
@@ -127,7 +122,7 @@ func TestAddSharesRejectsModifiedAndForeignShares(t *testing.T) {
 	testutil.RequireErrorContains(t, batch.AddShares(0, shares[1]), "proof is invalid")
 	testutil.RequireErrorContains(t, batch.AddShares(-1, shares[0]), "group is -1")
 	testutil.RequireErrorContains(t, must.Get(NewBatch(f.context, nil)).AddShares(0, nil), "size is 0 bytes")
-	if !hasEntries(batch, batch.Decrypt(), expected) {
+	if !hasEntries(batch.Decrypt(), expected) {
 		t.Error("rejected shares changed the batch")
 	}
 }

@@ -1,11 +1,7 @@
-// Package envelope encrypts an attempt to write an entry so that it is
-// readable only with decryption shares from all three groups.
-//
-// A member calls Encrypt for every attempt. Aggregators filter the table's
-// content with VerifyCiphertext. Once a batch is decided, each replica calls
-// NewBatch, CreateShares for its own group, AddShares for the other two, and
-// Decrypt. The scheme is Schnorr-signed hashed ElGamal over ristretto255;
-// docs/table.md specifies it.
+// Package envelope has the groups' long-term keys, and the attempts of earlier releases. A replica
+// still decrypts those in a candidate that was locked before an upgrade: it calls NewBatch,
+// CreateShares for its own group, AddShares for the other two, and Decrypt. The scheme is
+// Schnorr-signed hashed ElGamal over ristretto255.
 package envelope
 
 import (
@@ -56,10 +52,6 @@ type Context struct {
 type Plaintext struct {
 	PublicKey [32]byte
 	Payload   []byte
-	// Index is the position of the entry's ciphertext in its batch, and CipherKey
-	// decrypts that ciphertext alone.
-	Index     int
-	CipherKey [CipherKeySize]byte
 }
 
 // computeTranscript hashes the context followed by parts.

@@ -4,12 +4,10 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"encoding/json"
-	"fmt"
 	"os"
 	"testing"
 
 	"meridian.example/meridian/internal/must"
-	"meridian.example/meridian/internal/testutil"
 )
 
 // TestVector pins every format of the package. In the file, keys are
@@ -43,7 +41,6 @@ func TestVector(t *testing.T) {
 	if len(plaintexts) != len(vector.Payloads) {
 		t.Fatalf("got %d plaintexts, expected %d", len(plaintexts), len(vector.Payloads))
 	}
-	var entries []byte
 	for index, payload := range vector.Payloads {
 		ciphertext := must.Get(Encrypt(c, ed25519.NewKeyFromSeed(vector.OneTimeSeed), payload, bytes.NewReader(vector.Random)))
 		if !bytes.Equal(ciphertext, vector.Ciphertexts[index]) {
@@ -52,11 +49,5 @@ func TestVector(t *testing.T) {
 		if !bytes.Equal(plaintexts[index].Payload, payload) {
 			t.Errorf("payload %d is %x, expected %x", index, plaintexts[index].Payload, payload)
 		}
-		key, encrypted := plaintexts[index].CipherKey, AppendEncryptedEntry(nil, ciphertext)
-		if publicKey, decrypted := DecryptEntry(new(EntryBuffer), key, (*[EncryptedEntrySize]byte)(encrypted)); publicKey != plaintexts[index].PublicKey || !bytes.Equal(decrypted, payload) {
-			t.Errorf("encrypted entry %d has key %x and payload %x, expected %x and %x", index, publicKey, decrypted, plaintexts[index].PublicKey, payload)
-		}
-		entries = fmt.Appendf(entries, "cipher_key %x\nencrypted_entry %x\n", key, encrypted)
 	}
-	testutil.CheckGoldenFile(t, "testdata/entries.txt", entries)
 }

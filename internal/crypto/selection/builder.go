@@ -61,47 +61,12 @@ func (b *builder) addAND(left, right wire) wire {
 }
 
 // sumIntegers adds two integers of the same width, with one AND gate per bit.
-func (b *builder) sumIntegers(left, right []wire) (sum []wire, carry wire) {
-	sum, carry = make([]wire, len(left)), zeroWire
+func (b *builder) sumIntegers(left, right []wire) []wire {
+	sum, carry := make([]wire, len(left)), zeroWire
 	for index := range sum {
 		leftAndCarry := b.addXOR(left[index], carry)
 		sum[index] = b.addXOR(leftAndCarry, right[index])
 		carry = b.addXOR(carry, b.addAND(leftAndCarry, b.addXOR(right[index], carry)))
 	}
-	return sum, carry
-}
-
-// sumModulo adds two integers below modulus, which is at most 2^len(left).
-// hasWrapped is set if their sum was at least modulus.
-func (b *builder) sumModulo(left, right []wire, modulus int) (sum []wire, hasWrapped wire) {
-	complement := make([]wire, len(left))
-	for index := range complement {
-		complement[index] = zeroWire
-		if -modulus>>index&1 == 1 {
-			complement[index] = oneWire
-		}
-	}
-	sum, carry := b.sumIntegers(left, right)
-	reduced, reductionCarry := b.sumIntegers(sum, complement)
-	hasWrapped = b.addXOR(carry, reductionCarry) // At most one of them is set.
-	for index := range sum {
-		if reduced[index] != sum[index] {
-			sum[index] = b.addXOR(sum[index], b.addAND(hasWrapped, b.addXOR(sum[index], reduced[index])))
-		}
-	}
-	return sum, hasWrapped
-}
-
-// convertToUnary returns the bits (index < value) for every index below length,
-// which is at most 2^len(value). It takes about one AND gate per index.
-func (b *builder) convertToUnary(value []wire, length int) []wire {
-	unary := []wire{zeroWire}
-	for _, topBit := range value {
-		for index := range len(unary) {
-			both := b.addAND(topBit, unary[index])
-			unary = append(unary, both)
-			unary[index] = b.addXOR(b.addXOR(topBit, unary[index]), both)
-		}
-	}
-	return unary[:length]
+	return sum
 }

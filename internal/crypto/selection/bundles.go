@@ -11,13 +11,13 @@ func GetBundle(decoyIndex int) int { return bits.Len(uint(decoyIndex+1)) - 1 }
 
 // NewBundleCircuit returns the circuit for K = attemptCount and any n up to maxTotal. All three
 // parties learn its outputs: the bit n > K, and for each bundle its selection bit XOR the three
-// pads. The selected bundles hold K - n decoys, or none if n > K. It ignores Input.Rotation.
+// pads. The selected bundles hold K - n decoys, or none if n > K.
 func NewBundleCircuit(attemptCount, maxTotal int) (*Circuit, error) {
 	if err := checkLimits(attemptCount, maxTotal); err != nil {
 		return nil, err
 	}
 	bundleCount, signedWidth := CountBundles(attemptCount), bits.Len(uint(max(attemptCount, maxTotal)))+1
-	c := &Circuit{attemptCount: attemptCount, publicOutputCount: 1 + bundleCount}
+	c := &Circuit{attemptCount: attemptCount}
 	c.addInput(1) // oneWire
 	for _, input := range []*inputWires{&c.common, &c.pairs[0], &c.pairs[1]} {
 		*input = inputWires{summand: c.addInput(signedWidth), pad: c.addInput(bundleCount)}
@@ -26,7 +26,7 @@ func NewBundleCircuit(attemptCount, maxTotal int) (*Circuit, error) {
 	// The common summand is K - masked total + the garblers' mask, so shortfall is K - n.
 	shortfall := c.common.summand
 	for _, pair := range c.pairs {
-		shortfall, _ = c.sumIntegers(shortfall, pair.summand)
+		shortfall = c.sumIntegers(shortfall, pair.summand)
 	}
 	isOverflow, last := shortfall[signedWidth-1], bundleCount-1
 
@@ -39,7 +39,7 @@ func NewBundleCircuit(attemptCount, maxTotal int) (*Circuit, error) {
 			subtrahend[index] = shortfall[last]
 		}
 	}
-	selected, _ := c.sumIntegers(shortfall[:last], subtrahend)
+	selected := c.sumIntegers(shortfall[:last], subtrahend)
 	c.outputs = []wire{isOverflow}
 	for bundle, output := range append(selected, shortfall[last]) {
 		output = c.addXOR(output, c.addAND(output, isOverflow))
@@ -51,9 +51,9 @@ func NewBundleCircuit(attemptCount, maxTotal int) (*Circuit, error) {
 	return c, nil
 }
 
-// DecodeBundles returns, after Evaluate, the bits that Garbling.DecodeOutput returns for a bundle circuit.
+// DecodeBundles returns, after Evaluate, the bits that Garbling.DecodeOutput returns.
 func (e *Evaluation) DecodeBundles() (paddedBits []byte) {
-	for index := 1; index < e.circuit.publicOutputCount; index++ {
+	for index := 1; index < len(e.circuit.outputs); index++ {
 		paddedBits = append(paddedBits, e.decodePublicOutput(index))
 	}
 	return paddedBits

@@ -11,20 +11,10 @@ import (
 // countSelectedDecoys runs c for total with random masks and pads, and removes the pads.
 func countSelectedDecoys(t *testing.T, c *Circuit, total int, random *rand.Rand) (isOverflow bool, decoyCount int) {
 	t.Helper()
-	garbling, tables := c.Garble([32]byte{byte(random.Uint32())}, Salt{})
-	i := &instance{garbling: garbling, evaluation: must.Get(c.NewEvaluation(tables, Salt{}))}
-	for index := range i.inputs {
-		i.inputs[index].Mask = random.Uint64()
-		for range CountBundles(c.attemptCount) {
-			i.inputs[index].Pad = append(i.inputs[index].Pad, byte(random.IntN(2)))
-		}
-	}
-	for garbler := range GarblerCount {
-		must.Succeed(i.evaluation.SetPairInput(garbler, i.inputs[garbler], garbling.EncodePairInput(garbler, i.inputs[garbler])))
-	}
+	i := newInstance(c, random)
 	isOverflow, output, err := i.evaluation.Evaluate(i.encodeTotal(total))
 	must.Succeed(err)
-	garblerOverflow, paddedBits, err := garbling.DecodeOutput(output)
+	garblerOverflow, paddedBits, err := i.garbling.DecodeOutput(output)
 	must.Succeed(err)
 	if garblerOverflow != isOverflow || !bytes.Equal(paddedBits, i.evaluation.DecodeBundles()) {
 		t.Fatalf("K=%d, n=%d: the evaluator and a garbler decode different outputs", c.attemptCount, total)

@@ -83,7 +83,7 @@ func (e *Evaluation) Evaluate(commonLabels []byte) (isOverflow bool, output []by
 
 func (e *Evaluation) decodePublicOutput(index int) byte {
 	c := e.circuit
-	return e.labels[c.outputs[index]].getPermutationBit() ^ e.tables[len(e.tables)-c.publicOutputCount+index]
+	return e.labels[c.outputs[index]].getPermutationBit() ^ e.tables[len(e.tables)-len(c.outputs)+index]
 }
 
 // Erase overwrites the labels. The evaluation is unusable afterwards.

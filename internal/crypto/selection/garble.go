@@ -48,7 +48,7 @@ func (c *Circuit) Garble(seed [32]byte, salt Salt) (garbling *Garbling, tables [
 			tables = append(tables, commitment[:]...)
 		}
 	}
-	for _, output := range c.outputs[:c.publicOutputCount] {
+	for _, output := range c.outputs {
 		tables = append(tables, g.zeroLabels[output].getPermutationBit())
 	}
 	return g, tables
@@ -93,7 +93,7 @@ func (g *Garbling) EncodeCommonInput(maskedTotal uint64, input Input) []byte {
 	return g.appendInput(labels, GarblerCount, g.circuit.common, input)
 }
 
-// DecodeOutput authenticates the evaluator's output. For each position or bundle it
+// DecodeOutput authenticates the evaluator's output. For each bundle it
 // returns the selection bit XOR its pads, as 0 or 1, in constant time.
 func (g *Garbling) DecodeOutput(output []byte) (isOverflow bool, paddedBits []byte, err error) {
 	if err := checkSize("output", output, g.circuit.GetOutputSize()); err != nil {

@@ -22,12 +22,12 @@ func newInstance(c *Circuit, random *rand.Rand) *instance {
 	garbling, tables := c.Garble([32]byte{byte(random.Uint32()), byte(random.Uint32())}, salt)
 	i := &instance{garbling: garbling, evaluation: must.Get(c.NewEvaluation(tables, salt))}
 	for index := range i.inputs {
-		i.inputs[index] = Input{Mask: random.Uint64(), Rotation: random.Uint32N(uint32(c.GetPositionCount()))}
+		i.inputs[index] = Input{Mask: random.Uint64()}
+		for range CountBundles(c.attemptCount) {
+			i.inputs[index].Pad = append(i.inputs[index].Pad, byte(random.IntN(2)))
+		}
 	}
 	for garbler := range GarblerCount {
-		for range c.GetPositionCount() {
-			i.inputs[garbler].Pad = append(i.inputs[garbler].Pad, byte(random.IntN(2)))
-		}
 		i.pairLabels[garbler] = garbling.EncodePairInput(garbler, i.inputs[garbler])
 		must.Succeed(i.evaluation.SetPairInput(garbler, i.inputs[garbler], i.pairLabels[garbler]))
 	}
@@ -39,50 +39,13 @@ func (i *instance) encodeTotal(total int) []byte {
 }
 
 func newSmallInstance() *instance {
-	return newInstance(must.Get(NewCircuit(3, 20)), rand.New(rand.NewPCG(1, 1)))
-}
-
-func checkSelection(t *testing.T, c *Circuit, total int, random *rand.Rand) {
-	t.Helper()
-	i := newInstance(c, random)
-	evaluatorOverflow, output, err := i.evaluation.Evaluate(i.encodeTotal(total))
-	must.Succeed(err)
-	garblerOverflow, paddedBits, err := i.garbling.DecodeOutput(output)
-	must.Succeed(err)
-	if expected := total > c.attemptCount; evaluatorOverflow != expected || garblerOverflow != expected {
-		t.Fatalf("K=%d, n=%d: overflow is %t for the evaluator and %t for a garbler", c.attemptCount, total, evaluatorOverflow, garblerOverflow)
-	}
-	start := int(i.inputs[0].Rotation + i.inputs[1].Rotation + i.inputs[2].Rotation)
-	for offset := range c.GetPositionCount() {
-		position := (start + offset) % c.GetPositionCount()
-		if isSelected := paddedBits[position]^i.inputs[0].Pad[position]^i.inputs[1].Pad[position] == 1; isSelected != (offset < c.attemptCount-total) {
-			t.Fatalf("K=%d, n=%d, rotation %d: selection of position %d is %t", c.attemptCount, total, start, position, isSelected)
-		}
-	}
-}
-
-func TestSelectionMatchesFormula(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 2))
-	for attemptCount := 1; attemptCount <= 17; attemptCount++ {
-		for _, maxTotal := range []int{1, attemptCount, 31, 32} {
-			c := must.Get(NewCircuit(attemptCount, maxTotal))
-			for trial := range 3 * (maxTotal + 1) {
-				checkSelection(t, c, trial/3, random)
-			}
-		}
-	}
-	for _, attemptCount := range []int{100, 127, 128, 129, 1000} {
-		c := must.Get(NewCircuit(attemptCount, 48000))
-		for _, total := range []int{0, 1, 40, attemptCount - 1, attemptCount, attemptCount + 1, 256, 32768, 48000} {
-			checkSelection(t, c, total, random)
-		}
-	}
+	return newInstance(must.Get(NewBundleCircuit(3, 20)), rand.New(rand.NewPCG(1, 1)))
 }
 
 func TestInvalidSizesAreRefused(t *testing.T) {
 	for _, arguments := range [][2]int{{0, 8}, {MaxAttemptCount + 1, 8}, {4, 0}} {
-		if _, err := NewCircuit(arguments[0], arguments[1]); err == nil {
-			t.Errorf("NewCircuit accepts %v", arguments)
+		if _, err := NewBundleCircuit(arguments[0], arguments[1]); err == nil {
+			t.Errorf("NewBundleCircuit accepts %v", arguments)
 		}
 	}
 	i := newSmallInstance()
@@ -121,13 +84,13 @@ func TestModifiedOutputIsRejected(t *testing.T) {
 
 // A repeated hash input would make two values of the view differ by the offset.
 func TestEvaluatorViewDoesNotContainOffset(t *testing.T) {
-	i := newInstance(must.Get(NewCircuit(100, 48000)), rand.New(rand.NewPCG(1, 3)))
+	i := newInstance(must.Get(NewBundleCircuit(100, 48000)), rand.New(rand.NewPCG(1, 3)))
 	_, _, _ = i.evaluation.Evaluate(i.encodeTotal(40))
 	view := map[label]bool{{}: true}
 	for _, l := range i.evaluation.labels {
 		view[l] = true
 	}
-	for encoded := range slices.Chunk(i.evaluation.tables[:len(i.evaluation.tables)-1], labelSize) {
+	for encoded := range slices.Chunk(i.evaluation.tables[:len(i.evaluation.tables)-len(i.evaluation.circuit.outputs)], labelSize) {
 		view[decodeLabel(encoded)] = true
 	}
 	for l := range view {
@@ -149,7 +112,7 @@ func TestSecondEncodingPanics(t *testing.T) {
 }
 
 func BenchmarkGarble(b *testing.B) {
-	c := must.Get(NewCircuit(128, 48000))
+	c := must.Get(NewBundleCircuit(128, 48000))
 	for b.Loop() {
 		c.Garble([32]byte{}, Salt{})
 	}
@@ -158,7 +121,7 @@ func BenchmarkGarble(b *testing.B) {
 }
 
 func BenchmarkEvaluate(b *testing.B) {
-	i := newInstance(must.Get(NewCircuit(128, 48000)), rand.New(rand.NewPCG(1, 4)))
+	i := newInstance(must.Get(NewBundleCircuit(128, 48000)), rand.New(rand.NewPCG(1, 4)))
 	labels := i.encodeTotal(40)
 	for b.Loop() {
 		_, _, _ = i.evaluation.Evaluate(labels)

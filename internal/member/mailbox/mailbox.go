@@ -8,12 +8,12 @@ import (
 	"fmt"
 	"sync/atomic"
 
-	"meridian.example/meridian/internal/crypto/envelope"
+	"meridian.example/meridian/internal/crypto/attempt"
 	"meridian.example/meridian/ledger"
 )
 
 // Ciphertexts holds the attempts of one member in one round.
-type Ciphertexts = [ledger.MaxWriteCount][envelope.CiphertextSize]byte
+type Ciphertexts = [ledger.MaxWriteCount]attempt.Attempt
 
 // Mailbox connects one writer to one send loop. The zero value is empty. Calls of ReplaceOffer,
 // HasOffer, DiscardOffer and Offer.GetTakenCount must not overlap.
@@ -26,24 +26,24 @@ type Mailbox struct {
 	offers [bufferCount]*Offer
 }
 
-// Offer is the attempts for one round under one configuration.
+// Offer is the attempts for one round under one configuration and set of session keys.
 type Offer struct {
-	round             uint64
-	configurationHash ledger.Hash
-	ciphertexts       *Ciphertexts
-	count             int
+	round       uint64
+	keys        attempt.Digest
+	ciphertexts *Ciphertexts
+	count       int
 	// takenCount points into the slot while a buffer holds the offer.
 	takenCount *atomic.Int32
 }
 
 func (m *Mailbox) getSlot() *Slot { return cmp.Or(m.SharedSlot, &m.localSlot) }
 
-// NewOffer copies at most ledger.MaxWriteCount ciphertexts of envelope.CiphertextSize bytes.
-func NewOffer(round uint64, configurationHash ledger.Hash, ciphertexts [][]byte) *Offer {
-	offer := &Offer{round: round, configurationHash: configurationHash, ciphertexts: new(Ciphertexts), count: len(ciphertexts)}
+// NewOffer copies at most ledger.MaxWriteCount ciphertexts of attempt.Size bytes.
+func NewOffer(round uint64, keys attempt.Digest, ciphertexts [][]byte) *Offer {
+	offer := &Offer{round: round, keys: keys, ciphertexts: new(Ciphertexts), count: len(ciphertexts)}
 	for index, ciphertext := range ciphertexts {
-		if len(ciphertext) != envelope.CiphertextSize {
-			panic(fmt.Sprintf("mailbox: ciphertext %d has %d bytes, expected %d", index, len(ciphertext), envelope.CiphertextSize))
+		if len(ciphertext) != attempt.Size {
+			panic(fmt.Sprintf("mailbox: ciphertext %d has %d bytes, expected %d", index, len(ciphertext), attempt.Size))
 		}
 		copy(offer.ciphertexts[index][:], ciphertext)
 	}
@@ -56,8 +56,8 @@ func (o *Offer) detachTakenCount(count int32) {
 	o.takenCount.Store(count)
 }
 
-// GetConfigurationHash returns the argument of NewOffer.
-func (o *Offer) GetConfigurationHash() ledger.Hash { return o.configurationHash }
+// GetKeys returns the argument of NewOffer.
+func (o *Offer) GetKeys() attempt.Digest { return o.keys }
 
 // GetTakenCount returns, for an offer that Take has removed, an upper bound of the
 // number of leading ciphertexts that were sent. It is exact once Take has returned.
@@ -87,7 +87,7 @@ func (m *Mailbox) fillBuffer(index int, offer *Offer) {
 	}
 	buffer.round.Store(offer.round)
 	buffer.takenCount.Store(int32(offer.count))
-	buffer.count, buffer.configurationHash, buffer.ciphertexts = offer.count, offer.configurationHash, *offer.ciphertexts
+	buffer.count, buffer.keys, buffer.ciphertexts = offer.count, offer.keys, *offer.ciphertexts
 	m.offers[index], offer.takenCount = offer, &buffer.takenCount
 }
 
@@ -122,9 +122,9 @@ func (m *Mailbox) PublishView(view View) { m.view.Store(&view) }
 func (m *Mailbox) ReopenRounds() { m.getSlot().closedRound.Store(0) }
 
 // Take fills output with at most allowance ciphertexts that were offered for exactly this
-// round and configuration, followed by zeros, and returns their count. It closes every
+// round and these keys, followed by zeros, and returns their count. It closes every
 // round up to round. Take is wait-free, does not allocate, and reads and writes the same
 // number of bytes for every count. Calls must not overlap.
-func (m *Mailbox) Take(round uint64, configurationHash ledger.Hash, allowance int, output *Ciphertexts) int {
-	return m.getSlot().take(round, configurationHash, allowance, output)
+func (m *Mailbox) Take(round uint64, keys attempt.Digest, allowance int, output *Ciphertexts) int {
+	return m.getSlot().take(round, keys, allowance, output)
 }

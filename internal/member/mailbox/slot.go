@@ -4,7 +4,7 @@ import (
 	"crypto/subtle"
 	"sync/atomic"
 
-	"meridian.example/meridian/ledger"
+	"meridian.example/meridian/internal/crypto/attempt"
 )
 
 const (
@@ -27,11 +27,11 @@ type Slot struct {
 
 type offerBuffer struct {
 	// round is atomic because take reads it before it owns the buffer.
-	round             atomic.Uint64
-	takenCount        atomic.Int32
-	count             int
-	configurationHash ledger.Hash
-	ciphertexts       Ciphertexts
+	round       atomic.Uint64
+	takenCount  atomic.Int32
+	count       int
+	keys        attempt.Digest
+	ciphertexts Ciphertexts
 }
 
 // slotState holds, from its lowest digit in base bufferCount: the index of the latest offer, that of
@@ -77,9 +77,9 @@ func (s *Slot) Prefault() {
 }
 
 // take implements Mailbox.Take.
-func (s *Slot) take(round uint64, configurationHash ledger.Hash, allowance int, output *Ciphertexts) int {
+func (s *Slot) take(round uint64, keys attempt.Digest, allowance int, output *Ciphertexts) int {
 	offer, count := &s.buffers[s.removeOffer(round)], 0
-	if offer.round.Load() == round && offer.configurationHash == configurationHash {
+	if offer.round.Load() == round && offer.keys == keys {
 		count = min(allowance, offer.count)
 	}
 	offer.takenCount.Store(int32(count))

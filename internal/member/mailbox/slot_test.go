@@ -9,17 +9,16 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"meridian.example/meridian/internal/crypto/envelope"
+	"meridian.example/meridian/internal/crypto/attempt"
 	"meridian.example/meridian/internal/testutil"
-	"meridian.example/meridian/ledger"
 )
 
 func buildCiphertext(number uint64) []byte {
-	return bytes.Repeat(binary.BigEndian.AppendUint64(nil, number), envelope.CiphertextSize/8+1)[:envelope.CiphertextSize]
+	return bytes.Repeat(binary.BigEndian.AppendUint64(nil, number), attempt.Size/8+1)[:attempt.Size]
 }
 
 func buildOffer(round, number uint64) *Offer {
-	return NewOffer(round, ledger.Hash{}, [][]byte{buildCiphertext(number)})
+	return NewOffer(round, attempt.Digest{}, [][]byte{buildCiphertext(number)})
 }
 
 func TestOfferIsEitherSentOrWithdrawn(t *testing.T) {
@@ -33,7 +32,7 @@ func TestOfferIsEitherSentOrWithdrawn(t *testing.T) {
 	)
 	sendLoop.Go(func() {
 		for output := new(Ciphertexts); !isDone.Load(); runtime.Gosched() {
-			if sender.ReopenRounds(); sender.Take(1, ledger.Hash{}, 1, output) == 0 {
+			if sender.ReopenRounds(); sender.Take(1, attempt.Digest{}, 1, output) == 0 {
 				continue
 			}
 			if sent = append(sent, binary.BigEndian.Uint64(output[0][:])); !bytes.Equal(output[0][:], buildCiphertext(sent[len(sent)-1])) {

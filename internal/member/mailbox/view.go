@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"meridian.example/meridian/internal/crypto/attempt"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/ledger"
 )
@@ -51,6 +52,8 @@ type View struct {
 	NextRound uint64
 	// ArrivalRound is the round after the latest one whose take has passed, used or not.
 	ArrivalRound uint64
+	// SessionKeys are those of NextRound. A missing one is zero.
+	SessionKeys [ledger.GroupCount]attempt.PublicKey
 	// Admission applies to NextRound.
 	Admission ledger.Admission
 	// BarrierRound bounds the rounds in which a previous process of this member
@@ -88,6 +91,16 @@ func (v *View) FindSummary(height uint64) *ledger.Summary {
 // AllowsAttempts reports whether attempts may be offered for NextRound.
 func (v *View) AllowsAttempts() bool {
 	return v.BarrierRound != 0 && v.Tip.Round >= v.BarrierRound && v.NextRound > v.Tip.Round && v.IsInAttemptWindow(v.NextRound)
+}
+
+// GetRoundID identifies NextRound.
+func (v *View) GetRoundID() attempt.Round {
+	return attempt.Round{LedgerID: v.Tip.LedgerID, ConfigurationHash: v.Tip.Configuration.Hash(), Number: v.NextRound}
+}
+
+// ComputeKeysDigest returns what an offer for NextRound must name.
+func (v *View) ComputeKeysDigest() attempt.Digest {
+	return attempt.ComputeDigest(v.GetRoundID(), v.SessionKeys)
 }
 
 // IsInAttemptWindow reports whether the latest header is recent enough for an attempt in round.

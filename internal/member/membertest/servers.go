@@ -118,7 +118,19 @@ func (s *Servers) answerDial(connection *nodetest.Connection, group Group) {
 			welcome := protocol.Welcome{SendTime: s.Host.WallTime().UnixNano(), Height: s.Ledger.Tip.Height, IsConfirmed: isConfirmed}
 			s.deliverFrame(connection, protocol.KindWelcome, protocol.EncodeHeader(welcome))
 		}
+		s.sendKeys(connection)
 	}
+}
+
+// sendKeys announces the keys of Ledger.ListSessionKeys for the coming rounds.
+func (s *Servers) sendKeys(connection *nodetest.Connection) {
+	configuration := s.Ledger.Tip.Configuration
+	self, _ := configuration.FindServer(connection.Endpoint.RemoteKey)
+	keys := protocol.MemberKeys{ConfigurationSequence: configuration.Sequence, FirstRound: configuration.RoundAt(s.Host.WallTime())}
+	for offset := range uint64(protocol.MemberKeyCount) {
+		keys.Keys[offset].PublicKey = s.Ledger.ListSessionKeys(keys.FirstRound + offset)[self.Group]
+	}
+	s.deliverFrame(connection, protocol.KindSessionKeys, keys.Encode())
 }
 
 func (s *Servers) answerBlockRequest(connection *nodetest.Connection, frame node.Frame) {
@@ -164,6 +176,7 @@ func (s *Servers) answerSubmission(connection *nodetest.Connection, group Group,
 	if stripe != nil {
 		s.deliverFrame(connection, protocol.KindStripe, stripe)
 	}
+	s.sendKeys(connection)
 }
 
 // CertifyRound appends the block of round, unless the tip's round is as high. It returns the last block.

@@ -103,6 +103,8 @@ func (c *connection) GetFrameLimit(kind node.Kind) int {
 		return protocol.WelcomeSize
 	case protocol.KindSummary:
 		return protocol.ReportSize + delivery.GetAnnouncementSize(ledger.MaxRoundCapacity)
+	case protocol.KindSessionKeys:
+		return protocol.MemberKeysSize
 	case protocol.KindStripe:
 		return delivery.GetMaxStripeSize()
 	case witness.KindFork:
@@ -123,6 +125,8 @@ func (c *connection) HandleFrame(kind node.Kind, body []byte) error {
 		err = c.handleWelcome(body)
 	case protocol.KindSummary:
 		err = c.handleSummary(body)
+	case protocol.KindSessionKeys:
+		err = c.handleSessionKeys(body)
 	case witness.KindFork:
 		_, err = l.chain.witness.HandleEvidence(kind, body)
 	case witness.KindQuery:

@@ -25,6 +25,7 @@ type links struct {
 	state    atomic.Pointer[linkState]
 	receiver receiver
 	headers  headerFollower
+	keys     sessionKeys
 	// announcedHeight is the latest height that a source of stripes has announced.
 	announcedHeight atomic.Uint64
 

@@ -135,6 +135,7 @@ func (n *Node) buildView(chain *chainState, links *linkState) mailbox.View {
 		Tip: chain.tip, HeaderRound: headers.latest[0].round, NamedRounds: headers.latest[0].namedRounds,
 		Summaries: chain.summaries, Membership: chain.identity.membership, Epoch: chain.getEpoch(),
 		NextRound: nextRound, ArrivalRound: n.sender.arrivalRound.Load(), Admission: headers.getAdmission(nextRound, chain.tip.Configuration.Parameters),
+		SessionKeys:  n.selectWriterKeys(chain.tip, nextRound),
 		BarrierRound: links.barrierRound, IsDuplicate: links.isDuplicate, HasDuplicateReport: links.hasDuplicateReport,
 		IsDuplicateUnknown: links.isDuplicateUnknown, AcceptedRounds: links.acceptedRounds, AttendedRounds: links.attendedRounds,
 	}

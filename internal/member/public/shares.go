@@ -54,7 +54,7 @@ func (n *Node) prepareShares(state *chainState, round uint64, isProbe bool) erro
 	context := shares.Round{LedgerID: state.tip.LedgerID, Configuration: configuration, Number: round}
 	if isProbe {
 		// Workers answer a probe, so the member still gets time reports and notices a dead connection.
-		next.earlyParts = newZeroParts(shares.GetEarlySize(configuration.Parameters, shares.CountDecoys(context, member)))
+		next.earlyParts = newZeroParts(shares.GetEarlySize(configuration.Parameters))
 		return nil
 	}
 	entropy := ledger.ComputeHash("share-entropy", state.identity.key.Seed(), binary.BigEndian.AppendUint64(nil, uint64(now.wall)), state.tip.Hash[:])
@@ -98,14 +98,15 @@ func (n *Node) finishShares(state *chainState) (err error) {
 	ciphertexts, count := ciphertextPool.Get().(*mailbox.Ciphertexts), 0
 	defer ciphertextPool.Put(ciphertexts)
 	defer clear(ciphertexts[:])
+	keys := n.links.keys.selectKeys(state.tip, r.header.Round, true).computeDigest()
 	// A round beyond the attempt window has no attempts. Take would close all earlier
 	// rounds, to which ledger time can return.
 	latest := n.links.headers.getHeaders(state).latest[0]
 	if (&mailbox.View{Tip: state.tip, HeaderRound: latest.round, NamedRounds: latest.namedRounds}).IsInAttemptWindow(r.header.Round) {
-		count = n.options.Mailbox.Take(r.header.Round, configuration.Hash(), r.prepared.GetAllowance(), ciphertexts)
+		count = n.options.Mailbox.Take(r.header.Round, keys, r.prepared.GetAllowance(), ciphertexts)
 		n.sender.takenRound = r.header.Round
 	}
-	r.lateParts, err = r.prepared.Finish(ciphertexts, count)
+	r.lateParts, err = r.prepared.Finish(keys, ciphertexts[:], count)
 	if err != nil {
 		return fmt.Errorf("generate the late parts of round %d: %w", r.header.Round, err)
 	}

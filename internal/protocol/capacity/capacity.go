@@ -5,7 +5,6 @@ package capacity
 import (
 	"time"
 
-	"meridian.example/meridian/internal/crypto/table"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/protocol/delivery"
 	"meridian.example/meridian/internal/protocol/submission"
@@ -16,14 +15,12 @@ import (
 // one server. The rest is for packet headers, messages between servers, bursts and recovery.
 const MaxUse = 0.7
 
-// The processor time of a submission on one EPYC core, with the default parameters and
-// referenceMemberCount members. Three quarters of transferCost are the kernel's network work outside the process.
+// The processor time of a submission on one EPYC core, with the default parameters.
+// Three quarters of transferCost are the kernel's network work outside the process.
 const (
 	expansionCost = 130 * time.Microsecond
 	transferCost  = 570 * time.Microsecond
 	fixedCost     = 160 * time.Microsecond
-
-	referenceMemberCount = 6000
 )
 
 // standardLinkRates are 1, 2.5, 10, 25 and 100 Gbit/s, in bytes per second.
@@ -38,9 +35,9 @@ func GetMemberCount(configuration *ledger.Configuration, group uint8, lostCount 
 	return float64(configuration.CountActiveMembers()) / float64(max(1, protocol.CountPreferredServers(&configuration.Groups[group])-lostCount))
 }
 
-// getTransferSizes returns the bytes that one of activeCount members exchanges with one group in a round.
-func getTransferSizes(parameters ledger.Parameters, activeCount int) (uploadSize, downloadSize float64) {
-	return submission.GetMeanUploadSize(parameters, activeCount),
+// getTransferSizes returns the bytes that a member exchanges with one group in a round.
+func getTransferSizes(parameters ledger.Parameters) (uploadSize, downloadSize float64) {
+	return float64(submission.GetEarlySize(parameters) + submission.GetLateSize(parameters)),
 		float64(delivery.GetStripeSize(parameters, ledger.GroupCount) + delivery.GetAnnouncementSize(parameters.GetAttemptCount()/ledger.GroupCount))
 }
 
@@ -55,10 +52,10 @@ type Need struct {
 // GetNeed returns the need of memberCount members that use every round.
 func GetNeed(configuration *ledger.Configuration, memberCount float64) Need {
 	parameters, defaults := configuration.Parameters, ledger.DefaultParameters()
-	uploadSize, downloadSize := getTransferSizes(parameters, configuration.CountActiveMembers())
-	defaultUploadSize, defaultDownloadSize := getTransferSizes(defaults, referenceMemberCount)
+	uploadSize, downloadSize := getTransferSizes(parameters)
+	defaultUploadSize, defaultDownloadSize := getTransferSizes(defaults)
 	seconds := fixedCost.Seconds() + transferCost.Seconds()*(uploadSize+downloadSize)/(defaultUploadSize+defaultDownloadSize) +
-		expansionCost.Seconds()*float64(table.NewGeometry(parameters).TableSize())/float64(table.NewGeometry(defaults).TableSize())
+		expansionCost.Seconds()*float64(submission.GetCellGeometry(parameters).GetTableSize())/float64(submission.GetCellGeometry(defaults).GetTableSize())
 	submissionRate := memberCount / parameters.RoundDuration.Seconds()
 	return Need{submissionRate * max(uploadSize, downloadSize), submissionRate * seconds}
 }

@@ -77,6 +77,8 @@ func (responseLimits) GetFrameLimit(kind node.Kind) int {
 	switch kind {
 	case protocol.KindWelcome:
 		return protocol.WelcomeSize
+	case protocol.KindSessionKeys:
+		return protocol.MemberKeysSize
 	case protocol.KindBlockResponse:
 		return maxResponseSize
 	}

@@ -1,6 +1,5 @@
 // Package combine is the protocol by which the three aggregators of a round pad their table to K
-// attempts and open it, where no group learns n, the number of real attempts. No node uses it yet;
-// see journal/protocol-4.md.
+// attempts and open it, where no group learns n, the number of real attempts.
 //
 // A [Session] is a state machine without I/O or clocks. One deviating group, with any members, can
 // abort it or add an offset of its choice to the table. It cannot recognize a decoy, and learns

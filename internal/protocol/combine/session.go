@@ -189,6 +189,19 @@ func (s *Session) TakeMessages() []Outgoing {
 // IsPrepared reports whether the steps that can run ahead of the round have succeeded.
 func (s *Session) IsPrepared() bool { return s.err == nil && len(s.stages) <= len(inputStages) }
 
+// HasSelection reports whether the circuit has given its output.
+func (s *Session) HasSelection() bool { return s.maskedBundles != nil || s.result != nil }
+
+// ListAwaitedGroups returns the groups whose message the session needs next.
+func (s *Session) ListAwaitedGroups() (groups []uint8) {
+	for _, peer := range listPeers(s.group) {
+		if len(s.stages) > 0 && s.lacksMessage(s.stages[0].step, peer) {
+			groups = append(groups, peer)
+		}
+	}
+	return groups
+}
+
 // GetResult returns the result once it is known, unless the session is erased.
 func (s *Session) GetResult() (*Result, bool) { return s.result, s.result != nil }
 

@@ -45,13 +45,13 @@ func (s *Session) runReadyStages() error {
 	return nil
 }
 
+func (s *Session) lacksMessage(step Step, peer uint8) bool {
+	return s.plan.GetBodySize(step, peer, s.group) > 0 && s.received[step][peer] == nil
+}
+
 func (s *Session) isReady(next stage) bool {
-	for _, peer := range listPeers(s.group) {
-		if s.plan.GetBodySize(next.step, peer, s.group) > 0 && s.received[next.step][peer] == nil {
-			return false
-		}
-	}
-	return next.hasInput == nil || next.hasInput(s)
+	peers := listPeers(s.group)
+	return !s.lacksMessage(next.step, peers[0]) && !s.lacksMessage(next.step, peers[1]) && (next.hasInput == nil || next.hasInput(s))
 }
 
 func (s *Session) checkContexts(step Step) error {

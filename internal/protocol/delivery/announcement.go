@@ -5,11 +5,14 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"meridian.example/meridian/internal/crypto/envelope"
+	"meridian.example/meridian/internal/crypto/attempt"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/ledger"
 )
+
+// EntryKeySize is the size of an entry's cipher key and its one-time public key, in that order.
+const EntryKeySize = len(attempt.CipherKey{}) + len(ledger.PublicKey{})
 
 // Announcement is a certified header, and what turns a content into its block.
 type Announcement struct {
@@ -18,7 +21,7 @@ type Announcement struct {
 	ContentID ContentID
 	// IsEncrypted is false if the content is the encoded block.
 	IsEncrypted bool
-	// Keys has one cipher key for each encrypted entry. It is zero if the block drops the entry.
+	// Keys has EntryKeySize bytes for each encrypted entry. They are zero if the block drops the entry.
 	// A member that takes no stripe from the worker gets none.
 	Keys []byte
 }
@@ -33,13 +36,13 @@ const announcementHeaderSize = 25
 
 // GetAnnouncementSize returns the size of an encoded Announcement that is padded to keyCount keys.
 func GetAnnouncementSize(keyCount int) int {
-	return announcementHeaderSize + ledger.MaxSummarySize(0) + keyCount*envelope.CipherKeySize
+	return announcementHeaderSize + ledger.MaxSummarySize(0) + keyCount*EntryKeySize
 }
 
 // Encode returns the encoding of a, padded to at least keyCount keys.
 func (a *Announcement) Encode(keyCount int) []byte {
 	block := must.Get(a.Block.MarshalBinary())
-	encoded := make([]byte, GetAnnouncementSize(max(keyCount, len(a.Keys)/envelope.CipherKeySize)))
+	encoded := make([]byte, GetAnnouncementSize(max(keyCount, len(a.Keys)/EntryKeySize)))
 	must.Get(binary.Encode(encoded, binary.BigEndian, announcementHeader{a.ContentID, a.IsEncrypted, uint32(len(block)), uint32(len(a.Keys))}))
 	copy(encoded[announcementHeaderSize:], block)
 	copy(encoded[announcementHeaderSize+len(block):], a.Keys)
@@ -84,20 +87,16 @@ func DecryptEntries(encrypted, keys []byte) ([]ledger.Entry, error) {
 
 // decryptEntries returns payloads within the result of one call of allocate.
 func decryptEntries(encrypted, keys []byte, allocate func(size int) []byte) ([]ledger.Entry, error) {
-	count := len(keys) / envelope.CipherKeySize
-	if len(keys) != count*envelope.CipherKeySize || len(encrypted) != count*envelope.EncryptedEntrySize {
+	count := len(keys) / EntryKeySize
+	if len(keys) != count*EntryKeySize || len(encrypted) != count*attempt.EncryptedPayloadSize {
 		return nil, fmt.Errorf("content has %d bytes of entries and %d bytes of keys, expected %d and %d for each entry",
-			len(encrypted), len(keys), envelope.EncryptedEntrySize, envelope.CipherKeySize)
+			len(encrypted), len(keys), attempt.EncryptedPayloadSize, EntryKeySize)
 	}
-	const bufferSize = len(envelope.EntryBuffer{})
-	entries, buffers := make([]ledger.Entry, 0, count), allocate(count*bufferSize)
+	entries, buffers := make([]ledger.Entry, 0, count), allocate(len(encrypted))
 	for index := range count {
-		if key := [envelope.CipherKeySize]byte(keys[index*envelope.CipherKeySize:]); key != [envelope.CipherKeySize]byte{} {
-			publicKey, payload := envelope.DecryptEntry((*envelope.EntryBuffer)(buffers[index*bufferSize:]), key, (*[envelope.EncryptedEntrySize]byte)(encrypted[index*envelope.EncryptedEntrySize:]))
-			if payload == nil {
-				return nil, fmt.Errorf("key %d does not decrypt its entry", index)
-			}
-			entries = append(entries, ledger.Entry{PublicKey: publicKey, Payload: payload})
+		if key := (*attempt.CipherKey)(keys[index*EntryKeySize:]); *key != (attempt.CipherKey{}) {
+			payload := (*attempt.EncryptedPayload)(encrypted[index*attempt.EncryptedPayloadSize:]).Decrypt(key, (*attempt.EncryptedPayload)(buffers[index*attempt.EncryptedPayloadSize:]))
+			entries = append(entries, ledger.Entry{PublicKey: ledger.PublicKey(keys[index*EntryKeySize+len(key):]), Payload: payload})
 		}
 	}
 	return entries, nil

@@ -3,15 +3,15 @@ package protocoltest
 
 import (
 	"meridian.example/meridian/internal/codec"
+	"meridian.example/meridian/internal/crypto/attempt"
 	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/protocol/admission"
+	"meridian.example/meridian/internal/protocol/combine"
 	"meridian.example/meridian/internal/protocol/consensus"
 	"meridian.example/meridian/internal/protocol/delivery"
-	"meridian.example/meridian/internal/protocol/padding"
-	"meridian.example/meridian/internal/protocol/submission"
 	"meridian.example/meridian/ledger"
 )
 
@@ -34,8 +34,8 @@ func NewChain() *ledgertest.Chain {
 }
 
 // SignAuditList returns the list of items that worker sends to replica 0 of its group.
-func SignAuditList(fixture *ledgertest.Fixture, worker ledger.ServerID, items ...protocol.AuditItem) *protocol.AuditList {
-	list := &protocol.AuditList{Round: Round, Worker: worker.Index}
+func SignAuditList(fixture *ledgertest.Fixture, worker ledger.ServerID, keys attempt.Digest, items ...protocol.AuditItem) *protocol.AuditList {
+	list := &protocol.AuditList{Round: Round, Worker: worker.Index, Keys: keys}
 	for _, item := range items {
 		list.AppendItem(item)
 	}
@@ -80,6 +80,7 @@ func ListSamples(chain *ledgertest.Chain) []Sample {
 		{"EarlyPart", protocol.KindEarlyPart, append(protocol.EncodeHeader(header), "early"...)},
 		{"LatePart", protocol.KindLatePart, append(protocol.EncodeHeader(header), "late"...)},
 		{"Summary", protocol.KindSummary, append(protocol.EncodeHeader(report), announcement...)},
+		{"SessionKeys", protocol.KindSessionKeys, (&protocol.MemberKeys{ConfigurationSequence: 1, FirstRound: Round, Keys: [protocol.MemberKeyCount]protocol.MemberKey{{PublicKey: attempt.PublicKey{8}, Hint: protocol.KeysHint{9}}}}).Encode()},
 		{"Stripe", protocol.KindStripe, parity},
 		{"BlockRequest", protocol.KindBlockRequest, codec.Marshal(&protocol.BlockRequest{FromHeight: 1, AllowsCheckpoint: true})},
 		{"BlockResponse", protocol.KindBlockResponse, codec.Marshal(&protocol.BlockResponse{Height: 2, Blocks: blocks})},
@@ -91,9 +92,8 @@ func listMessageSamples(chain *ledgertest.Chain) []Sample {
 	newSample := func(name string, message protocol.Message) Sample {
 		return Sample{name, protocol.KindServerMessage, codec.Marshal(&message)}
 	}
-	list := SignAuditList(chain.Fixture, ledger.ServerID{Group: 1, Index: 1}, protocol.AuditItem{Member: 2, Digest: [32]byte{4}, Tag: [16]byte{5}})
+	list := SignAuditList(chain.Fixture, ledger.ServerID{Group: 1, Index: 1}, attempt.Digest{9}, protocol.AuditItem{Member: 2, Digest: [32]byte{4}, Tag: [16]byte{5}})
 	table := &protocol.WorkerTable{Round: Round, AcceptedHash: ledger.Hash{6}, Cells: []byte("cells")}
-	sum := &protocol.GroupSum{Round: Round, Transcript: ledger.Hash{7}, Salt: [32]byte{8}, Cells: table.Cells}
 	proposal, hash := SignProposal(chain.Fixture, codec.Marshal(&protocol.Candidate{
 		Round: Round, ParticipantCount: 4, Table: ledger.TableShort, Requests: [...]admission.Request{{Gap: 1, LeadRounds: 2}, {Gap: 3, LeadRounds: 4}, {}}, WitnessedHeight: 2,
 		Workers: [ledger.GroupCount][]uint8{{0}, {0, 1}, {0, 1, 2}}, Ciphertexts: [][]byte{[]byte("ciphertext")},
@@ -104,15 +104,15 @@ func listMessageSamples(chain *ledgertest.Chain) []Sample {
 			Sent: protocol.Timestamp{Incarnation: 1, Time: 2}, Echo: protocol.Timestamp{Incarnation: 3, Time: 4}, EchoDelay: 5, LedgerTime: 6,
 			Status: protocol.ServerStatus{Height: 8, DecidedHeight: 9, IsReady: true, TrustedReplicas: 0b111},
 		}}),
+		newSample("KeyAnnouncement", protocol.Message{KeyAnnouncement: &protocol.KeyAnnouncement{
+			ConfigurationSequence: 1, FirstRound: Round, Keys: []attempt.SessionKey{{Nonce: attempt.Nonce{7}, PublicKey: attempt.PublicKey{8}}}, Digests: []attempt.Digest{{9}},
+		}}),
 		newSample("AuditList", protocol.Message{AuditList: list}),
 		newSample("AuditBundle", protocol.Message{AuditBundle: &protocol.AuditBundle{Round: Round, Lists: []protocol.AuditList{*list}}}),
 		newSample("Verdict", protocol.Message{Verdict: &protocol.Verdict{Round: Round, IsVoid: true, AcceptedHash: table.AcceptedHash, Outcomes: []byte{byte(protocol.OutcomeMismatch)}}}),
 		newSample("CountSum", protocol.Message{CountSum: &protocol.CountSum{Round: Round, AcceptedHash: table.AcceptedHash}}),
-		newSample("PaddingStep", protocol.Message{PaddingStep: &protocol.PaddingStep{Round: Round, Committee: protocol.Committee{0, 1, 2}, Message: padding.Message{Body: []byte("step")}}}),
-		newSample("Selection", protocol.Message{Selection: &protocol.Selection{Round: Round, AcceptedHash: table.AcceptedHash, Terms: []submission.DecoyTerm{{Member: 2, Index: 1, AddsOwnKey: true}}}}),
+		newSample("SessionStep", protocol.Message{SessionStep: &protocol.SessionStep{Round: Round, Committee: protocol.Committee{0, 1, 2}, Message: combine.Message{Body: []byte("step")}}}),
 		newSample("WorkerTable", protocol.Message{WorkerTable: table}),
-		newSample("SumCommitment", protocol.Message{SumCommitment: new(sum.ComputeCommitment(1))}),
-		newSample("GroupSum", protocol.Message{GroupSum: sum}),
 		newSample("Endorsement", protocol.Message{Endorsement: &protocol.Endorsement{Round: Round, Hash: hash, Signature: proposal.Signatures[0], Candidate: proposal.Candidate}}),
 		newSample("Height", protocol.Message{Height: &protocol.HeightMessage{
 			Height: 1, Consensus: &consensus.Message{Height: 1, Proposal: &consensus.Value{Data: codec.Marshal(proposal)}},

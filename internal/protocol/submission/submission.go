@@ -8,8 +8,6 @@
 package submission
 
 import (
-	"math/bits"
-
 	"meridian.example/meridian/internal/crypto/attempt"
 	"meridian.example/meridian/internal/crypto/cell"
 	"meridian.example/meridian/internal/crypto/count"
@@ -38,11 +36,9 @@ func (r Round) GetFormat() *cell.Format {
 // GetGeometry returns the dimensions of the round's shares.
 func (r Round) GetGeometry() dpf.Geometry { return getShareGeometry(r.Configuration.Parameters) }
 
-// GetCellGeometry returns the table of p. The configurations of earlier releases have cell counts
-// that are no power of two. Those get the first one from 15/16 of their count on, so 136 becomes 128.
+// GetCellGeometry returns the table of p.
 func GetCellGeometry(p ledger.Parameters) cell.Geometry {
-	leastCount := max(p.CellCount*15/16, p.WriteCount, cell.MinCellCount)
-	return cell.Geometry{ProjectionCount: p.ProjectionCount, CellCount: min(1<<bits.Len(uint(leastCount-1)), cell.MaxCellCount)}
+	return cell.Geometry{ProjectionCount: p.ProjectionCount, CellCount: p.GetTableCellCount()}
 }
 
 func getShareGeometry(p ledger.Parameters) dpf.Geometry {

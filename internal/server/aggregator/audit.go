@@ -5,9 +5,9 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"meridian.example/meridian/internal/crypto/attempt"
 	"meridian.example/meridian/internal/crypto/dpf"
 	"meridian.example/meridian/internal/protocol"
-	"meridian.example/meridian/internal/protocol/submission"
 	"meridian.example/meridian/ledger"
 )
 
@@ -19,8 +19,11 @@ type auditResult struct {
 	acceptedCount int
 	// members has an element for each member of the roster.
 	members []acceptance
-	// decoys are the accepted decoys in member order, without their selection bits.
-	decoys []submission.DecoyTerm
+	// keys are those of the bundles. listDigests has one element for each list that names them,
+	// and hasOtherKeys is set if a list does not. The members of such a list are not accepted.
+	keys         [ledger.GroupCount]attempt.SessionKey
+	listDigests  []attempt.Digest
+	hasOtherKeys bool
 	// outcomes[g][l][i] is the Outcome of item i of list l of group g.
 	outcomes [ledger.GroupCount][][]byte
 	// listedCounts[g] is the number of distinct members in the lists of group g.
@@ -45,10 +48,16 @@ type listing struct {
 
 // indexBundle returns the distinct listings of each member, and the outcomes of
 // the bundle's lists, which the listings point into.
-func indexBundle(bundle *protocol.AuditBundle, memberCount int) (byMember [][]listing, outcomes [][]byte) {
+func (r *auditResult) indexBundle(bundle *protocol.AuditBundle, group uint8, digest attempt.Digest) (byMember [][]listing, outcomes [][]byte) {
+	memberCount := len(r.members)
 	byMember = make([][]listing, memberCount)
 	firstListings := make([]listing, memberCount)
 	for _, list := range bundle.Lists {
+		if list.Keys != digest {
+			r.hasOtherKeys, outcomes = true, append(outcomes, slices.Repeat([]byte{byte(protocol.BlameGroup(group))}, list.CountItems()))
+			continue
+		}
+		r.listDigests = append(r.listDigests, list.Keys)
 		listOutcomes := slices.Repeat([]byte{byte(protocol.OutcomeMismatch)}, list.CountItems())
 		outcomes = append(outcomes, listOutcomes)
 		for index := range listOutcomes {
@@ -88,11 +97,15 @@ func findSubmission(listings [ledger.GroupCount][]listing) ([ledger.GroupCount]l
 }
 
 // computeAudit derives the accepted set from verified bundles.
-func computeAudit(bundles [ledger.GroupCount]*protocol.AuditBundle, memberCount int) *auditResult {
+func computeAudit(round attempt.Round, bundles [ledger.GroupCount]*protocol.AuditBundle, memberCount int) *auditResult {
 	result := &auditResult{members: make([]acceptance, memberCount)}
+	for group, bundle := range bundles {
+		result.keys[group] = bundle.Key
+	}
+	digest := attempt.ComputeDigest(round, attempt.ListPublicKeys(result.keys))
 	var byMember [ledger.GroupCount][][]listing
 	for group, bundle := range bundles {
-		byMember[group], result.outcomes[group] = indexBundle(bundle, memberCount)
+		byMember[group], result.outcomes[group] = result.indexBundle(bundle, uint8(group), digest)
 	}
 	acceptedSet := sha256.New()
 	var encoded []byte
@@ -139,16 +152,6 @@ func (r *auditResult) rejectMember(listings [ledger.GroupCount][]listing) {
 		for other := range uint8(ledger.GroupCount) {
 			if outcome.IsBlamed(other) {
 				r.blameCounts[group][other]++
-			}
-		}
-	}
-}
-
-func (r *auditResult) listDecoys(suppliers []submission.Supplier) {
-	for _, supplier := range suppliers {
-		if r.members[supplier.Member].isAccepted {
-			for index := range supplier.DecoyCount {
-				r.decoys = append(r.decoys, submission.DecoyTerm{Member: supplier.Member, Index: index})
 			}
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"reflect"
 	"testing"
 
+	"meridian.example/meridian/internal/crypto/attempt"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/ledger"
 )
@@ -37,12 +38,12 @@ func TestAcceptedSet(t *testing.T) {
 			for group, items := range test.items {
 				bundles[group] = &protocol.AuditBundle{}
 				for worker, item := range items {
-					list := protocol.AuditList{Worker: uint8(worker)}
+					list := protocol.AuditList{Worker: uint8(worker), Keys: attempt.ComputeDigest(attempt.Round{}, [ledger.GroupCount]attempt.PublicKey{})}
 					list.AppendItem(item)
 					bundles[group].Lists = append(bundles[group].Lists, list)
 				}
 			}
-			result := computeAudit(bundles, 3)
+			result := computeAudit(attempt.Round{}, bundles, 3)
 			var actual [ledger.GroupCount][]byte
 			for group, lists := range result.outcomes {
 				for _, outcomes := range lists {

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"meridian.example/meridian/internal/protocol"
-	"meridian.example/meridian/internal/protocol/submission"
 	"meridian.example/meridian/internal/server/telemetry"
 	"meridian.example/meridian/ledger"
 )
@@ -78,10 +77,10 @@ func (a *Aggregator) hasEnoughLists(r *round) bool {
 }
 
 // exchangeBundles sends the group's bundle to the elected aggregators, and ends the audit
-// once theirs are here. Until then an aggregator can be replaced without voiding the round:
-// no share has left a worker.
+// once theirs are here. If an aggregator is replaced before then, no share has left a worker,
+// but the lists name its key, so the audit voids the round.
 func (a *Aggregator) exchangeBundles(r *round) {
-	if r.audit != nil || r.bundles[a.Self] == nil && !a.hasEnoughLists(r) {
+	if r.audit != nil || a.keys.store == nil || r.bundles[a.Self] == nil && !a.hasEnoughLists(r) {
 		return
 	}
 	committee, isMember := a.getCommittee(r.number)
@@ -93,7 +92,7 @@ func (a *Aggregator) exchangeBundles(r *round) {
 	r.committee = committee
 	if r.bundles[a.Self] == nil {
 		lists := slices.SortedFunc(maps.Values(r.lists), func(a, b protocol.AuditList) int { return cmp.Compare(a.Worker, b.Worker) })
-		r.bundles[a.Self], r.firstCommittee = &protocol.AuditBundle{Round: r.number, Lists: lists}, committee
+		r.bundles[a.Self], r.firstCommittee = &protocol.AuditBundle{Round: r.number, Key: a.keys.own[r.number], Lists: lists}, committee
 	}
 	a.getSession(r, committee)
 	recipients := slices.DeleteFunc(a.listPeers(committee), func(peer ledger.ServerID) bool { return slices.Contains(r.bundleRecipients, peer) })
@@ -118,23 +117,23 @@ func (a *Aggregator) canKeepFirstCommittee(r *round) bool {
 }
 
 func (a *Aggregator) sendVerdicts(r *round, bundles [ledger.GroupCount]*protocol.AuditBundle) {
-	r.audit = computeAudit(bundles, len(a.Configuration.Members))
-	r.audit.listDecoys(submission.ListSuppliers(submission.Round{LedgerID: a.LedgerID, Configuration: a.Configuration, Number: r.number}))
+	r.audit = computeAudit(a.getRoundID(r.number), bundles, len(a.Configuration.Members))
 	switch {
-	case r.audit.acceptedCount < a.Configuration.MinParticipants():
-		a.voidRound(r, telemetry.VoidTooFewParticipants, r.audit.findShortGroup(a.Configuration.MinParticipants()))
-	case len(r.audit.decoys) < 2*a.Configuration.Parameters.GetAttemptCount():
-		a.voidRound(r, telemetry.VoidTooFewDecoys, telemetry.UnknownGroup)
+	case r.audit.acceptedCount >= a.Configuration.MinParticipants():
+	case r.audit.hasOtherKeys:
+		r.setVoid(telemetry.VoidDifferentKeys, telemetry.UnknownGroup)
+	default:
+		r.setVoid(telemetry.VoidTooFewParticipants, r.audit.findShortGroup(a.Configuration.MinParticipants()))
 	}
 	isVoid := r.failure != ""
 	for index, list := range bundles[a.Self.Group].Lists {
 		worker, outcomes := ledger.ServerID{Group: a.Self.Group, Index: list.Worker}, r.audit.outcomes[a.Self.Group][index]
 		a.Send(&protocol.Message{Verdict: &protocol.Verdict{Round: r.number, ListSignature: list.Signature, IsVoid: isVoid, AcceptedHash: r.audit.acceptedHash, Outcomes: outcomes}}, worker)
 		if !isVoid && slices.Contains(outcomes, byte(protocol.OutcomeAccepted)) {
-			r.holders = append(r.holders, worker)
+			r.missingTables = append(r.missingTables, worker)
 		}
 	}
-	r.missingCounts = slices.Clone(r.holders)
+	r.missingCounts = slices.Clone(r.missingTables)
 	a.Recorder.RecordStage(telemetry.StageAudit, a.Configuration, r.number)
 	a.checkExclusion(r)
 	a.recordPresence(r, bundles)

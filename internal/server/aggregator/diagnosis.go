@@ -50,14 +50,12 @@ func (a *Aggregator) DiagnoseRound(number uint64) (reason telemetry.VoidReason, 
 		return r.failure, r.suspect
 	case r.isEndorsed:
 		return telemetry.VoidNotOrdered, telemetry.UnknownGroup
-	case len(r.missingCounts) > 0 || r.sums != nil && len(r.sums.missingTables) > 0:
+	case len(r.missingCounts) > 0 || len(r.missingTables) > 0:
 		return telemetry.VoidMissingTable, a.Self.Group
-	case r.sums == nil:
+	case !r.sessions[r.committee].hasSelected:
 		return telemetry.VoidMissingSelection, telemetry.UnknownGroup
 	}
-	// A group that has committed is waiting for the one that has not.
-	index := slices.IndexFunc(r.sums.missingSums, func(peer ledger.ServerID) bool { return !r.hasCommitted(peer) })
-	return telemetry.VoidMissingSum, r.sums.missingSums[max(index, 0)].Group
+	return telemetry.VoidMissingSum, r.sessions[r.committee].ListAwaitedGroups()[0]
 }
 
 // ListAwaitedServers returns the servers whose message the step of DiagnoseRound lacks, if they are known.
@@ -73,12 +71,13 @@ func (a *Aggregator) ListAwaitedServers(number uint64) []ledger.ServerID {
 		})
 	case r.audit == nil:
 		return slices.DeleteFunc(a.listPeers(r.committee), func(peer ledger.ServerID) bool { return r.bundles[peer] != nil })
-	case r.sums == nil:
+	case len(r.missingCounts) > 0:
 		return r.missingCounts
-	case len(r.sums.missingTables) > 0:
-		return r.sums.missingTables
+	case len(r.missingTables) > 0:
+		return r.missingTables
 	}
-	return r.sums.missingSums
+	groups := r.sessions[r.committee].ListAwaitedGroups()
+	return slices.DeleteFunc(a.listPeers(r.committee), func(peer ledger.ServerID) bool { return !slices.Contains(groups, peer.Group) })
 }
 
 // findShortGroup returns the group that listed the fewest members, if only some groups
@@ -105,7 +104,7 @@ var tableAlarms = [...]struct {
 }{
 	{ledger.TableOverflowed, telemetry.AlarmOverflowedTables, "overflowed: members post more than a table holds, or claim to"},
 	{ledger.TableDamaged, telemetry.AlarmDamagedTables, "were damaged: members jam them, or a server corrupts its sum"},
-	{ledger.TableShort, telemetry.AlarmShortTables, "held too few attempts: members claim more than they write, or supply empty decoys"},
+	{ledger.TableShort, telemetry.AlarmShortTables, "held too few attempts: members claim more than they write"},
 }
 
 // checkTableState raises an alarm if state, that of round number, is abnormal and persists. A

@@ -15,8 +15,8 @@ func TestNewAggregatorWaitsAQuarterRoundFromItsFirstList(t *testing.T) {
 	silent, elected := ledger.ServerID{}, ledger.ServerID{Index: 1}
 	n := newNetwork(t, 1)
 	roundDuration := n.round.Configuration.Parameters.RoundDuration
-	n.filter = func(p packet) bool { return p.recipient != silent && p.sender != silent }
 	n.submitAttempts(3)
+	n.filter = func(p packet) bool { return p.recipient != silent && p.sender != silent }
 	n.runUntilIdle()
 	n.clock.Adjust(roundDuration / 2)
 	n.committee[0] = elected.Index

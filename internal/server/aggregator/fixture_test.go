@@ -11,13 +11,14 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/codec"
-	"meridian.example/meridian/internal/crypto/envelope"
+	"meridian.example/meridian/internal/crypto/attempt"
 	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/protocol/admission"
 	"meridian.example/meridian/internal/protocol/clock"
+	"meridian.example/meridian/internal/protocol/combine"
 	"meridian.example/meridian/internal/protocol/submission"
 	"meridian.example/meridian/internal/protocol/submission/submissiontest"
 	"meridian.example/meridian/internal/server/aggregator"
@@ -86,6 +87,7 @@ func newNetwork(t *testing.T, seed byte) *network {
 		n.workers[id].Configure(identity, 0)
 		n.aggregators[id] = aggregator.New(aggregator.Options{
 			Identity: identity, Clock: n.clock, Random: n.random, Recorder: recorder, Send: send, GetAggregator: getAggregator,
+			GroupSecret: must.Get(fixture.GroupKeys[id.Group].MarshalBinary()),
 			GetSchedule: getEmptySchedule,
 			IsReady:     func(id ledger.ServerID) bool { return !n.isDown[id] }, IsEjected: func(ledger.ServerID) bool { return false },
 		})
@@ -104,16 +106,34 @@ func (n *network) sendMessage(sender ledger.ServerID, message *protocol.Message,
 	}
 }
 
+// isStep reports whether p has that step of a session.
+func (p packet) isStep(step combine.Step) bool {
+	return p.message.SessionStep != nil && p.message.SessionStep.Message.Step == step
+}
+
+// announceKeys returns the context that the members learn from the committee.
+func (n *network) announceKeys() *attempt.Context {
+	n.tickServers()
+	var keys [ledger.GroupCount]attempt.SessionKey
+	for _, p := range n.sent {
+		if announcement := p.message.KeyAnnouncement; announcement != nil && p.sender.Index == n.committee[p.sender.Group] {
+			keys[p.sender.Group], _ = announcement.Find(roundNumber)
+		}
+	}
+	return must.Get(attempt.NewContext(n.round.GetID(), attempt.ListPublicKeys(keys)))
+}
+
 // submitAttempts lets the members write attemptCount attempts in all, and returns them.
-func (n *network) submitAttempts(attemptCount int) (all [][]byte) {
-	configuration := n.round.Configuration
-	encryption := envelope.Context{LedgerID: n.round.LedgerID, Round: roundNumber, Key: configuration.JointKey()}
+func (n *network) submitAttempts(attemptCount int) (all []attempt.Attempt) {
+	configuration, context := n.round.Configuration, n.announceKeys()
+	encrypter := attempt.NewEncrypter(context)
 	for member := range uint32(len(configuration.Members)) {
 		firstIndex := len(all)
-		for range min(attemptCount-len(all), ledger.MaxWriteCount) {
-			all = append(all, must.Get(envelope.Encrypt(encryption, ed25519.NewKeyFromSeed(make([]byte, 32)), []byte{byte(len(all))}, n.random)))
+		for range min(attemptCount-len(all), ledger.DefaultWriteCount) {
+			all = append(all, must.Get(encrypter.Encrypt(ed25519.NewKeyFromSeed(make([]byte, 32)), []byte{byte(len(all))}, n.random)))
 		}
-		parts := must.Get(submissiontest.Author{Round: n.round, Member: member, Allowance: ledger.MaxWriteCount, Random: n.random}.BuildHonest(all[firstIndex:]))
+		author := submissiontest.Author{Round: n.round, Member: member, Allowance: ledger.DefaultWriteCount, Keys: context.GetDigest(), Random: n.random}
+		parts := must.Get(author.BuildHonest(all[firstIndex:]))
 		for group := range uint8(ledger.GroupCount) {
 			session := n.workers[ledger.ServerID{Group: group, Index: uint8(1 + member%2)}].OpenSession(member, configuration.Members[member].PublicKey, discardingConnection{})
 			header := protocol.EncodeHeader(protocol.SubmissionHeader{Round: roundNumber})
@@ -127,6 +147,10 @@ func (n *network) submitAttempts(attemptCount int) (all [][]byte) {
 // runUntilIdle advances the clock, ticks every server and delivers all messages.
 func (n *network) runUntilIdle() {
 	n.clock.Adjust(n.round.Configuration.Parameters.SubmissionDeadline / 2)
+	n.tickServers()
+}
+
+func (n *network) tickServers() {
 	for _, id := range n.round.Configuration.ListReplicas() {
 		n.workers[id].Tick()
 		n.aggregators[id].Tick()
@@ -152,16 +176,15 @@ func (n *network) deliverPacket(p packet) error {
 		return w.HandleVerdict(p.sender, m.Verdict)
 	case m.CountSum != nil:
 		a.HandleCountSum(p.sender, m.CountSum)
-	case m.PaddingStep != nil:
-		return a.HandlePaddingStep(p.sender, m.PaddingStep)
-	case m.Selection != nil:
-		return w.HandleSelection(p.sender, m.Selection)
+	case m.KeyAnnouncement != nil:
+		if p.sender.Group == p.recipient.Group {
+			w.HandleKeyAnnouncement(p.sender, m.KeyAnnouncement)
+		}
+		a.HandleKeyAnnouncement(p.sender, m.KeyAnnouncement)
+	case m.SessionStep != nil:
+		return a.HandleSessionStep(p.sender, m.SessionStep)
 	case m.WorkerTable != nil:
 		return a.HandleWorkerTable(p.sender, m.WorkerTable)
-	case m.SumCommitment != nil:
-		a.HandleSumCommitment(p.sender, m.SumCommitment)
-	case m.GroupSum != nil:
-		return a.HandleGroupSum(p.sender, m.GroupSum)
 	}
 	return nil
 }

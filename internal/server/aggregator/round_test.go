@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/protocol/combine"
 	"meridian.example/meridian/internal/server/telemetry"
 	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/ledger"
@@ -23,32 +24,32 @@ func TestEveryTableHoldsTheFixedCount(t *testing.T) {
 		testutil.RequireEqual(t, fmt.Sprintf("attempts with %d real ones", realCount), len(candidate.Ciphertexts), fixedCount)
 		testutil.RequireEqual(t, "table state", candidate.Table, ledger.TableDecoded)
 		for index, attempt := range attempts {
-			if !slices.ContainsFunc(candidate.Ciphertexts, func(other []byte) bool { return bytes.Equal(other, attempt) }) {
+			if !slices.ContainsFunc(candidate.Ciphertexts, func(other []byte) bool { return bytes.Equal(other, attempt[:]) }) {
 				t.Errorf("the candidate lacks attempt %d of %d", index, realCount)
 			}
 		}
 	}
 }
 
-func TestOverflowingTableStaysInItsWorkers(t *testing.T) {
+func TestOverflowingTableStaysInItsGroups(t *testing.T) {
 	n := newNetwork(t, 1)
 	n.submitAttempts(fixedCount + 1)
 	n.runUntilIdle()
 	candidate := n.requireCandidate()
 	testutil.RequireEqual(t, "table state", candidate.Table, ledger.TableOverflowed)
 	testutil.RequireEqual(t, "attempts", len(candidate.Ciphertexts), 0)
-	if slices.ContainsFunc(n.sent, func(p packet) bool { return p.message.WorkerTable != nil || p.message.GroupSum != nil }) {
-		t.Error("a table or a sum was sent after an overflow")
+	if slices.ContainsFunc(n.sent, func(p packet) bool { return p.isStep(combine.StepSum) }) {
+		t.Error("a sum was sent after an overflow")
 	}
 }
 
 func TestNoSumLeavesBeforeAllCommitments(t *testing.T) {
 	for group := range uint8(ledger.GroupCount) {
 		n := newNetwork(t, group)
-		n.filter = func(p packet) bool { return p.sender.Group != group || p.message.SumCommitment == nil }
+		n.filter = func(p packet) bool { return p.sender.Group != group || !p.isStep(combine.StepCommitment) }
 		n.submitAttempts(3)
 		n.runUntilIdle()
-		if slices.ContainsFunc(n.sent, func(p packet) bool { return p.message.GroupSum != nil && p.sender.Group != group }) {
+		if slices.ContainsFunc(n.sent, func(p packet) bool { return p.isStep(combine.StepSum) && p.sender.Group != group }) {
 			t.Errorf("a sum left although group %d had not committed", group)
 		}
 		reason, suspect := n.aggregators[ledger.ServerID{Group: (group + 1) % ledger.GroupCount}].DiagnoseRound(roundNumber)
@@ -60,32 +61,55 @@ func TestNoSumLeavesBeforeAllCommitments(t *testing.T) {
 func TestSumThatDiffersFromItsCommitmentVoidsTheRound(t *testing.T) {
 	n := newNetwork(t, 1)
 	n.filter = func(p packet) bool {
-		if sum := p.message.GroupSum; sum != nil && p.sender.Group == 1 {
-			sum.Cells[0] ^= 1
+		if p.isStep(combine.StepSum) && p.sender.Group == 1 {
+			p.message.SessionStep.Message.Body[0] ^= 1
 		}
 		return true
 	}
 	n.submitAttempts(3)
 	n.runUntilIdle()
-	testutil.RequireEqual(t, "refused sums", len(n.errs), 2)
 	testutil.RequireEqual(t, "signing groups", len(n.listCandidates()), 1)
 	reason, suspect := n.aggregators[ledger.ServerID{}].DiagnoseRound(roundNumber)
 	testutil.RequireEqual(t, "reason", reason, telemetry.VoidFailedCheck)
 	testutil.RequireEqual(t, "suspect", suspect, 1)
 }
 
-func TestRoundSurvivesAFailoverBeforeItsAudit(t *testing.T) {
-	for _, failed := range []protocol.Committee{{1, 0, 0}, {0, 1, 0}, {0, 0, 1}, {1, 1, 1}} {
+var failedCommittees = []protocol.Committee{{1, 0, 0}, {0, 1, 0}, {0, 0, 1}, {1, 1, 1}}
+
+func (n *network) stopFirstReplicas(failed protocol.Committee) {
+	for group, isFailed := range failed {
+		n.isDown[ledger.ServerID{Group: uint8(group)}] = isFailed == 1
+	}
+}
+
+func TestRoundSurvivesAFailoverBeforeItsSubmissions(t *testing.T) {
+	for _, failed := range failedCommittees {
 		n := newNetwork(t, 1)
-		for group, isFailed := range failed {
-			n.isDown[ledger.ServerID{Group: uint8(group)}] = isFailed == 1
-		}
+		n.announceKeys()
+		n.stopFirstReplicas(failed)
+		n.committee = failed
 		n.submitAttempts(3)
 		n.runUntilIdle()
-		testutil.RequireEqual(t, "candidates before the election", len(n.listCandidates()), 0)
+		testutil.RequireEqual(t, "aggregators", n.requireCandidate().Aggregators, failed)
+	}
+}
+
+// The failed aggregator may have opened a table, so its successor must not open a second one under its key.
+func TestFailoverAfterTheSubmissionsOpensNoTable(t *testing.T) {
+	for _, failed := range failedCommittees {
+		n := newNetwork(t, 1)
+		n.submitAttempts(3)
+		n.stopFirstReplicas(failed)
+		n.runUntilIdle()
 		n.committee = failed
 		n.runUntilIdle()
-		testutil.RequireEqual(t, "aggregators", n.requireCandidate().Aggregators, failed)
+		if slices.ContainsFunc(n.sent, func(p packet) bool {
+			return p.message.CountSum != nil || p.message.WorkerTable != nil || p.message.Endorsement != nil
+		}) {
+			t.Errorf("committee %v: a worker sent a sum, or an aggregator a candidate", failed)
+		}
+		reason, _ := n.aggregators[ledger.ServerID{Index: failed[0]}].DiagnoseRound(roundNumber)
+		testutil.RequireEqual(t, "reason", reason, telemetry.VoidDifferentKeys)
 	}
 }
 
@@ -104,6 +128,10 @@ func TestCountSharesLeaveOnceDespiteTwoAggregators(t *testing.T) {
 		n.committee = protocol.Committee{1, 1, 1}
 		n.runUntilIdle()
 		testutil.RequireEqual(t, "verdicts", len(delayed), 2*len(n.workers))
+		// The second committee has other keys, so its verdicts are void.
+		firstVerdicts := delayed[:len(n.workers)]
+		n.pending = slices.Concat(firstVerdicts, firstVerdicts)
+		n.runUntilIdle()
 		n.pending = slices.Clone(delayed)
 		n.runUntilIdle()
 		sums := slices.DeleteFunc(n.sent, func(p packet) bool { return p.message.CountSum == nil })

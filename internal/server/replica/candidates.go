@@ -101,7 +101,7 @@ func (r *Replica) offerCandidate(h *height) {
 	for _, proposal := range proposals {
 		proposal.Change = r.change
 		data := codec.Marshal(&proposal)
-		if verified, err := verifyProposal(r.tip, data); err == nil {
+		if verified, err := verifyProposal(r.tip, data); err == nil && r.canDecrypt(r.tip, r.identity.Self.Group, &verified.candidate) {
 			h.hasCandidate = true
 			r.sendToWorkers(&protocol.Message{EncryptedEntries: protocol.NewEncryptedEntries(&verified.candidate)})
 			h.instance.SetCandidate(r.Host.Now(), data)

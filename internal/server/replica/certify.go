@@ -3,21 +3,20 @@ package replica
 import (
 	"fmt"
 
-	"meridian.example/meridian/internal/crypto/envelope"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/protocol/admission"
+	"meridian.example/meridian/internal/protocol/delivery"
 	"meridian.example/meridian/internal/server/telemetry"
 	"meridian.example/meridian/ledger"
 )
 
 // releaseShares sends this group's decryption shares for a decision that is on
-// disk. It is the only use of the group's secret key.
+// disk.
 func (r *Replica) releaseShares(h *height) {
 	configuration, group := r.tip.Configuration, r.identity.Self.Group
 	decided, err := decodeProposal(r.tip, h.decision.Value.Data)
 	if err == nil {
-		encryption := envelope.Context{LedgerID: r.tip.LedgerID, Round: decided.candidate.Round, Key: configuration.JointKey()}
-		h.attempts, err = envelope.NewBatch(encryption, decided.candidate.Ciphertexts)
+		h.attempts, err = newDecryption(r.tip, decided)
 	}
 	if err != nil {
 		panic(fmt.Sprintf("a quorum of every group decided an invalid proposal at height %d: %v", r.tip.Height+1, err))
@@ -29,7 +28,7 @@ func (r *Replica) releaseShares(h *height) {
 	if key == nil {
 		return
 	}
-	h.ownShares, err = h.attempts.CreateShares(int(group), key)
+	h.ownShares, err = h.attempts.createShares(group, key)
 	if err != nil {
 		panic(fmt.Sprintf("create the decryption shares of height %d: %v", r.tip.Height+1, err))
 	}
@@ -74,15 +73,15 @@ func (r *Replica) collectShares(h *height) bool {
 // buildBlock decrypts the decided attempts. Every replica gets the same block.
 func (r *Replica) buildBlock(h *height) (*ledger.Block, *protocol.EntryKeys) {
 	block, candidate := &ledger.Block{Change: h.decided.Change}, &h.decided.candidate
-	keys := &protocol.EntryKeys{Round: candidate.Round, Keys: make([]byte, len(candidate.Ciphertexts)*envelope.CipherKeySize)}
+	keys := &protocol.EntryKeys{Round: candidate.Round, Keys: make([]byte, len(candidate.Ciphertexts)*delivery.EntryKeySize)}
 	var ids []ledger.Hash
 	isIncluded := map[ledger.Hash]bool{}
-	for _, plaintext := range h.attempts.Decrypt() {
+	for index, plaintext := range h.attempts.decryptEntries() {
 		entry := ledger.Entry{PublicKey: plaintext.PublicKey, Payload: plaintext.Payload}
 		id := entry.ID()
 		if _, isRecent := r.history.entryIDs[id]; !isRecent && !isIncluded[id] {
 			block.Entries, ids, isIncluded[id] = append(block.Entries, entry), append(ids, id), true
-			copy(keys.Keys[plaintext.Index*envelope.CipherKeySize:], plaintext.CipherKey[:])
+			copy(keys.Keys[index*delivery.EntryKeySize:], append(plaintext.CipherKey[:], plaintext.PublicKey[:]...))
 		}
 	}
 	block.Header = ledger.Header{

@@ -3,7 +3,6 @@ package replica
 import (
 	"time"
 
-	"meridian.example/meridian/internal/crypto/envelope"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/protocol/consensus"
 	"meridian.example/meridian/ledger"
@@ -20,7 +19,7 @@ type height struct {
 	// decision is on disk.
 	decision *consensus.Decision
 	decided  *decodedProposal
-	attempts *envelope.Batch
+	attempts decryption
 	// ownShares are this group's decryption shares.
 	ownShares []byte
 	// block is on disk and signed by this replica.
@@ -35,7 +34,7 @@ type height struct {
 }
 
 func (r *Replica) newConsensusOptions() consensus.Options {
-	tip := r.tip
+	tip, group := r.tip, r.identity.Self.Group
 	return consensus.Options{
 		LedgerID:         tip.LedgerID,
 		Configuration:    tip.Configuration,
@@ -48,8 +47,8 @@ func (r *Replica) newConsensusOptions() consensus.Options {
 		IsSlow:           r.IsEjected,
 		IsSuspected:      func(id ledger.ServerID) bool { return id != r.identity.Self && !r.IsReady(id) },
 		IsValid: func(data []byte) bool {
-			_, err := verifyProposal(tip, data)
-			return err == nil
+			verified, err := verifyProposal(tip, data)
+			return err == nil && r.canDecrypt(tip, group, &verified.candidate)
 		},
 	}
 }

@@ -21,6 +21,8 @@ type decodedProposal struct {
 	nextConfiguration *ledger.Configuration
 }
 
+func (p *decodedProposal) isEarlierVersion() bool { return p.version1 != nil || p.version2 != nil }
+
 // decodeProposal decodes data and applies its change. It verifies no aggregator's signature.
 func decodeProposal(tip ledger.Tip, data []byte) (*decodedProposal, error) {
 	p := &decodedProposal{nextConfiguration: tip.Configuration}
@@ -70,7 +72,7 @@ func verifyProposal(tip ledger.Tip, data []byte) (*decodedProposal, error) {
 	}
 	candidate := &p.candidate
 	switch {
-	case p.version1 != nil || p.version2 != nil:
+	case p.isEarlierVersion():
 		return nil, errors.New("candidate has an earlier version, which is valid only with a lock")
 	case candidate.Round <= tip.Round:
 		return nil, fmt.Errorf("candidate has round %d, expected a round above %d", candidate.Round, tip.Round)
@@ -78,6 +80,9 @@ func verifyProposal(tip ledger.Tip, data []byte) (*decodedProposal, error) {
 		return nil, fmt.Errorf("a participant of round %d has height %d, and the tip has height %d", candidate.Round, candidate.WitnessedHeight, tip.Height)
 	case candidate.Table == ledger.TableAbsent && (p.Change == nil || len(candidate.Ciphertexts) > 0):
 		return nil, fmt.Errorf("candidate of round %d has no table, so it must have a change and no ciphertexts", candidate.Round)
+	}
+	if _, err := newAttemptContext(tip, candidate); err != nil {
+		return nil, err
 	}
 	hash := protocol.ComputeCandidateHash(tip.LedgerID, tip.Configuration, p.Candidate)
 	for group, index := range candidate.Aggregators {

@@ -28,6 +28,7 @@ func TestVerifyProposal(t *testing.T) {
 		"change with two signatures": {candidate: absent, change: change, isUnsigned: true, expectedError: "signature of group 2"},
 		"neither table nor change":   {candidate: absent, expectedError: "must have a change"},
 		"new version 1 candidate":    {candidate: version1.Candidate{Round: round}, expectedError: "an earlier version"},
+		"short attempt":              {candidate: protocol.Candidate{Round: round, Ciphertexts: [][]byte{{1}}}, expectedError: "has 1 bytes"},
 		"attempts without a table": {
 			candidate: protocol.Candidate{Round: round, Table: ledger.TableAbsent, Ciphertexts: [][]byte{{1}}}, change: change, expectedError: "no ciphertexts",
 		},

@@ -36,7 +36,7 @@ const (
 	VoidMissingLists       VoidReason = "missing_lists"
 	VoidMissingBundle      VoidReason = "missing_bundle"
 	VoidTooFewParticipants VoidReason = "too_few_participants"
-	VoidTooFewDecoys       VoidReason = "too_few_decoys"
+	VoidDifferentKeys      VoidReason = "different_keys"
 	VoidFailedCheck        VoidReason = "failed_check"
 	VoidMissingSelection   VoidReason = "missing_selection"
 	VoidMissingTable       VoidReason = "missing_table"
@@ -47,7 +47,7 @@ const (
 )
 
 var voidReasons = []VoidReason{
-	VoidNoQuorum, VoidMissingLists, VoidMissingBundle, VoidTooFewParticipants, VoidTooFewDecoys, VoidFailedCheck,
+	VoidNoQuorum, VoidMissingLists, VoidMissingBundle, VoidTooFewParticipants, VoidDifferentKeys, VoidFailedCheck,
 	VoidMissingSelection, VoidMissingTable, VoidMissingSum, VoidNotOrdered, VoidSeeAggregator,
 }
 

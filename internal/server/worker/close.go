@@ -131,13 +131,15 @@ func (w *Worker) isBacklogged(number uint64, now time.Time) bool {
 // chain is ahead of this server must not help to extend an older one.
 func (w *Worker) buildAuditList(number uint64, r *round) {
 	configuration := w.identity.Configuration
-	r.items, r.listSignatures = r.collection.Close(), map[ledger.ServerID]ledger.Signature{}
+	_, keys := w.findKey(number)
+	items, otherKeysCount := r.collection.Close(keys)
+	r.items, r.listSignatures = items, map[ledger.ServerID]ledger.Signature{}
 	w.mutex.Lock()
 	w.latePartsDuration = w.fanout.stripes.getDuration(len(r.members) * submission.GetLateSize(configuration.Parameters))
 	request := w.pace.controller.GetRequest(configuration.Parameters, w.options.Clock.Now().Sub(configuration.RoundStart(number)))
 	w.mutex.Unlock()
 	r.list = &protocol.AuditList{
-		Round: number, ConfigurationSequence: configuration.Sequence, Worker: w.identity.Self.Index, Request: request,
+		Round: number, ConfigurationSequence: configuration.Sequence, Worker: w.identity.Self.Index, Keys: keys, Request: request,
 		PendingMembers: w.listPendingMembers(number), Items: make([]byte, 0, len(r.items)*protocol.AuditItemSize),
 	}
 	for _, item := range r.items {
@@ -150,7 +152,8 @@ func (w *Worker) buildAuditList(number uint64, r *round) {
 	}
 	w.listedCount = uint32(r.list.CountItems())
 	w.options.Recorder.Logger.Debug("round has its list", "round", number, "listed", w.listedCount, "expected", r.expectedCount, "early", len(r.members))
-	w.options.Recorder.CountShares(telemetry.ShareMalformed, max(0, r.arrivedCount-len(r.items)))
+	w.options.Recorder.CountShares(telemetry.ShareMalformed, max(0, r.arrivedCount-len(r.items)-otherKeysCount))
+	w.options.Recorder.CountShares(telemetry.ShareExcluded, otherKeysCount)
 	w.options.Recorder.RecordStage(telemetry.StageCollect, configuration, number)
 }
 

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"meridian.example/meridian/internal/crypto/envelope"
+	"meridian.example/meridian/internal/crypto/attempt"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/protocol/delivery"
 	"meridian.example/meridian/ledger"
@@ -28,7 +28,7 @@ func (w *Worker) HandleEncryptedEntries(encrypted *protocol.EncryptedEntries) {
 	}
 	f, configuration := &w.fanout, w.identity.Configuration
 	if encrypted.Round <= f.contentRound || encrypted.Round > configuration.RoundAt(w.options.Clock.Now()) ||
-		len(encrypted.Entries) > configuration.Parameters.RoundCapacity*envelope.EncryptedEntrySize {
+		len(encrypted.Entries) > configuration.Parameters.RoundCapacity*attempt.EncryptedPayloadSize {
 		return
 	}
 	f.contentRound = encrypted.Round

@@ -6,25 +6,22 @@ import (
 	"slices"
 	"testing"
 
-	"meridian.example/meridian/internal/crypto/envelope"
+	"meridian.example/meridian/internal/crypto/attempt"
 	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/protocol/delivery"
 	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/ledger"
 )
 
 func TestKeysAreSentOnlyIfTheyYieldTheWholeBlock(t *testing.T) {
 	const round = 5
-	fixture := ledgertest.New(ledgertest.Options{})
-	context := envelope.Context{LedgerID: fixture.Genesis.LedgerID(), Round: round, Key: fixture.Genesis.Configuration.JointKey()}
-	ciphertext := must.Get(envelope.Encrypt(context, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), []byte("payload"), rand.Reader))
-	decryption := must.Get(envelope.NewBatch(context, [][]byte{ciphertext}))
-	for group, key := range fixture.GroupKeys {
-		must.Get(decryption.CreateShares(group, key))
-	}
-	plaintext := decryption.Decrypt()[0]
-	entries, key, zeroKey := []ledger.Entry{{PublicKey: plaintext.PublicKey, Payload: plaintext.Payload}}, plaintext.CipherKey[:], make([]byte, envelope.CipherKeySize)
+	chain := ledgertest.New(ledgertest.Options{}).NewChain()
+	encrypted := must.Get(attempt.NewEncrypter(chain.NewAttemptContext(round)).Encrypt(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), []byte("payload"), rand.Reader))
+	ciphertext, plaintext := encrypted[:], chain.DecryptPlaintexts(round, []attempt.Attempt{encrypted})[0]
+	entries := []ledger.Entry{{PublicKey: plaintext.PublicKey, Payload: plaintext.Payload}}
+	key, zeroKey := slices.Concat(plaintext.CipherKey[:], plaintext.PublicKey[:]), make([]byte, delivery.EntryKeySize)
 	header := ledger.Header{Round: round}
 	for name, test := range map[string]struct {
 		block    ledger.Block

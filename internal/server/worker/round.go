@@ -40,10 +40,6 @@ type round struct {
 	list  *protocol.AuditList
 	// listSignatures has the aggregators that got the list. The first verdict of one counts.
 	listSignatures map[ledger.ServerID]ledger.Signature
-	// aggregator sent that verdict, and only it can obtain the table. It is nil before
-	// the verdict and after the selection.
-	aggregator   *ledger.ServerID
-	acceptedHash ledger.Hash
 }
 
 type memberState struct {
@@ -59,7 +55,7 @@ func (r *round) eraseShares() {
 	if r.collection != nil {
 		r.collection.Erase()
 	}
-	r.collection, r.items, r.list, r.aggregator = nil, nil, nil, nil
+	r.collection, r.items, r.list = nil, nil, nil
 }
 
 func (w *Worker) getRound(number uint64) *round {
@@ -109,7 +105,7 @@ func (w *Worker) eraseRounds(now time.Time) {
 		if number <= expiredRound {
 			delete(w.rounds, number)
 		}
-		isAwaited := r.list != nil || r.aggregator != nil || slices.Contains(w.unlistedRounds, number)
+		isAwaited := r.list != nil || slices.Contains(w.unlistedRounds, number)
 		if r.collection != nil && (number <= expiredRound || number <= overdueRound && !isAwaited) {
 			finished = append(finished, r)
 		}

@@ -75,6 +75,9 @@ func (w *Worker) ConfirmHeight(height uint64, confirmationTime time.Duration) {
 func (w *Worker) sendWelcome(session *Session, height uint64, isConfirmed bool) {
 	welcome := protocol.Welcome{SendTime: w.options.Clock.Now().UnixNano(), Height: height, IsConfirmed: isConfirmed}
 	session.connection.Send(node.Frame{Kind: protocol.KindWelcome, Body: protocol.EncodeHeader(welcome)})
+	if !isConfirmed {
+		session.sendKeys()
+	}
 }
 
 // Close removes the session after its connection has ended.

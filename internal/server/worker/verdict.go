@@ -8,7 +8,7 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-// HandleVerdict fixes the round's accepted set and sends the sum of its count shares to an
+// HandleVerdict fixes the round's accepted set and sends its count sum and its table to an
 // aggregator that received the round's audit list. It does so at most once a round.
 func (w *Worker) HandleVerdict(sender ledger.ServerID, verdict *protocol.Verdict) error {
 	r := w.findRound(verdict.Round)
@@ -35,9 +35,12 @@ func (w *Worker) HandleVerdict(sender ledger.ServerID, verdict *protocol.Verdict
 	if err != nil {
 		return fmt.Errorf("sum the counts of round %d: %w", verdict.Round, err)
 	}
-	r.aggregator, r.acceptedHash = &sender, verdict.AcceptedHash
 	w.options.Send(&protocol.Message{CountSum: &protocol.CountSum{Round: verdict.Round, AcceptedHash: verdict.AcceptedHash, Sum: sum}}, sender)
-	r.collection.ApplyVerdict()
+	cells, err := r.collection.TakeTable()
+	if err != nil {
+		return fmt.Errorf("sum the table of round %d: %w", verdict.Round, err)
+	}
+	w.options.Send(&protocol.Message{WorkerTable: &protocol.WorkerTable{Round: verdict.Round, AcceptedHash: verdict.AcceptedHash, Cells: cells}}, sender)
 	return nil
 }
 
@@ -69,24 +72,4 @@ func (r *round) applyOutcomes(outcomes []byte) (isAccepted []bool, acceptedCount
 		}
 	}
 	return isAccepted, acceptedCount
-}
-
-// HandleSelection adds the selected decoy keys and hands the table to the aggregator that
-// got the count shares. It does so at most once a round.
-func (w *Worker) HandleSelection(sender ledger.ServerID, selection *protocol.Selection) error {
-	defer clear(selection.Terms)
-	r := w.findRound(selection.Round)
-	if r == nil || r.aggregator == nil || *r.aggregator != sender || r.acceptedHash != selection.AcceptedHash {
-		return nil
-	}
-	r.aggregator = nil
-	if selection.IsVoid {
-		return nil
-	}
-	cells, err := r.collection.TakeTable(selection.Terms)
-	if err != nil {
-		return fmt.Errorf("selection for round %d: %w", selection.Round, err)
-	}
-	w.options.Send(&protocol.Message{WorkerTable: &protocol.WorkerTable{Round: selection.Round, AcceptedHash: r.acceptedHash, Cells: cells}}, sender)
-	return nil
 }

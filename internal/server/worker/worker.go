@@ -5,11 +5,12 @@
 //
 //  1. Admit the parts of members' shares (admit.go), which package submission checks and sums.
 //  2. Close the round and send its signed audit list to the aggregator (close.go).
-//  3. Hand over the accepted count shares, and then the padded table, each once (verdict.go).
+//  3. Hand over the accepted count shares, and then the table, each once (verdict.go).
 //  4. While the candidate is ordered, send members its encrypted entries (content.go).
 //  5. Once the block is certified, send members its header and keys (fanout.go), with
 //     the outcome of their submission (outcome.go).
 //
+// Members get the session keys of the group's aggregators ahead (keys.go).
 // Entries leave at the declared rate of the link (stripes.go), or slower while acknowledgments
 // stall (window.go). The audit list asks for the gap between rounds that the worker needs (pace.go).
 package worker
@@ -63,6 +64,7 @@ type Worker struct {
 	options  Options
 	fanout   fanout
 	delivery deliveryMeter
+	keys     sessionKeys
 	// witnessedHeight is the argument of SetWitnessedHeight.
 	witnessedHeight uint64
 	// liveCount and failoverRound follow from SetLiveCount.
@@ -105,7 +107,10 @@ type Worker struct {
 
 // New returns a worker that serves nobody until Configure is called.
 func New(options Options) *Worker {
-	return &Worker{options: options, submitters: map[uint32]*Session{}, rounds: map[uint64]*round{}, stragglers: map[uint32]straggler{}}
+	return &Worker{
+		options: options, submitters: map[uint32]*Session{}, rounds: map[uint64]*round{}, stragglers: map[uint32]straggler{},
+		keys: sessionKeys{announcements: map[ledger.ServerID]*protocol.KeyAnnouncement{}},
+	}
 }
 
 // SetWitnessedHeight records that a certificate for height has been verified. Members up
@@ -151,8 +156,7 @@ func (w *Worker) Configure(identity *protocol.Identity, height uint64) {
 	for _, session := range w.sessions {
 		session.updatePreference()
 	}
-	earlySize := submission.GetEarlySize(parameters, submission.GetMaxDecoyCount(identity.Configuration))
-	w.maxPartSize = max(w.maxPartSize, earlySize, submission.GetLateSize(parameters))
+	w.maxPartSize = max(w.maxPartSize, submission.GetEarlySize(parameters), submission.GetLateSize(parameters))
 	if previous == nil || previous.Self.Group != identity.Self.Group {
 		w.collector = submission.NewCollector(identity.Self.Group)
 	}
@@ -180,6 +184,7 @@ func (w *Worker) Tick() {
 		w.reopenRounds(round)
 		w.mutex.Unlock()
 	}
+	w.sendKeys()
 	w.closeDueRounds(now)
 	w.updateFallback()
 	w.releaseFrames(now)

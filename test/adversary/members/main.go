@@ -45,17 +45,15 @@ type mode struct {
 }
 
 var modes = map[string]mode{
-	"honest":         {strategy: dishonest.SendHonestly, isAccepted: true},
-	"mixture":        {strategy: dishonest.SendMixture, isAccepted: true, isRejected: true},
-	"jam":            {strategy: dishonest.SendGarbage, isAccepted: true},
-	"bad-proofs":     {strategy: dishonest.SendBadProof, isRejected: true},
-	"bad-decoys":     {strategy: dishonest.SendBadDecoy, isRejected: true},
-	"garbage-decoys": {strategy: dishonest.SendGarbageDecoys, isAccepted: true},
-	"false-counts":   {strategy: dishonest.ClaimFullAllowance, isAccepted: true},
-	"stale":          newUntimelyMode(timingStale),
-	"overdue":        newUntimelyMode(timingOverdue),
-	"partial":        newUntimelyMode(timingPartial),
-	"untimely":       newUntimelyMode(timingStale, timingOverdue, timingPartial),
+	"honest":       {strategy: dishonest.SendHonestly, isAccepted: true},
+	"mixture":      {strategy: dishonest.SendMixture, isAccepted: true, isRejected: true},
+	"jam":          {strategy: dishonest.SendGarbage, isAccepted: true},
+	"bad-proofs":   {strategy: dishonest.SendBadProof, isRejected: true},
+	"false-counts": {strategy: dishonest.ClaimFullAllowance, isAccepted: true},
+	"stale":        newUntimelyMode(timingStale),
+	"overdue":      newUntimelyMode(timingOverdue),
+	"partial":      newUntimelyMode(timingPartial),
+	"untimely":     newUntimelyMode(timingStale, timingOverdue, timingPartial),
 }
 
 func newUntimelyMode(timings ...timing) mode {
@@ -75,8 +73,6 @@ honest          the baseline
 mixture         malformed, duplicated and partial submissions
 jam             well-formed random writes
 bad-proofs      count proofs that fail verification
-bad-decoys      decoys that fail the audit
-garbage-decoys  well-formed decoys that hold no attempt
 false-counts    claims of the full allowance, without writes
 stale           headers of a closed round and an old height, on all connections
 overdue         late parts after the deadline, on all connections

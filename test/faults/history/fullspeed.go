@@ -103,7 +103,7 @@ func (t *timeline) listBatchLimits() []int {
 		if index > 0 && s.round > t.steps[index-1].round+1 {
 			debt += float64(s.round - t.steps[index-1].round + maxAdmissionDelay)
 		}
-		limits[index] = ledger.MaxWriteCount
+		limits[index] = ledger.DefaultWriteCount
 		if debt > 0 {
 			limits[index] = max(1, batchWriteCount/t.getConfiguration(s.height).CountActiveMembers())
 		}
@@ -210,7 +210,7 @@ func (c *checker) getAllowance(height uint64) int {
 	for isNamedBefore(height - admissionDelay - extraDelay) {
 		extraDelay++
 	}
-	allowance := ledger.MaxWriteCount
+	allowance := ledger.DefaultWriteCount
 	for delay := minAdmissionDelay + extraDelay; delay <= maxAdmissionDelay+extraDelay; delay++ {
 		allowance = min(allowance, int(c.headers[height-delay].GetRate()/ledger.RateOne))
 	}

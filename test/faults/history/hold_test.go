@@ -99,14 +99,14 @@ func restartRule(rule *hold.Rule, random *rand.Rand, queue []modelEntry) *hold.R
 func (m holdModel) takeEntries(rule *hold.Rule, queue []modelEntry, roundsSinceReturn int) (sent []client.Entry, waiting []modelEntry) {
 	extraCount := m.extraReleaseCount
 	if m.forgetDelay > 0 && roundsSinceReturn >= m.forgetDelay {
-		extraCount = ledger.MaxWriteCount
+		extraCount = ledger.DefaultWriteCount
 	}
-	_, batchLimit := rule.DivideWrites(ledger.MaxWriteCount, 0, ledger.MaxWriteCount)
+	_, batchLimit := rule.DivideWrites(ledger.DefaultWriteCount, 0, ledger.DefaultWriteCount)
 	if m.throttlesBatches {
 		batchLimit = 1
 	}
 	for index, entry := range queue {
-		if len(sent) == ledger.MaxWriteCount || entry.isBatch && batchLimit == 0 || index >= extraCount && rule.CountReady(entry.queue) == 0 {
+		if len(sent) == ledger.DefaultWriteCount || entry.isBatch && batchLimit == 0 || index >= extraCount && rule.CountReady(entry.queue) == 0 {
 			waiting = append(waiting, entry)
 			continue
 		}
@@ -178,7 +178,7 @@ func (m holdModel) generateHistory(genesis *ledger.Genesis) *checker {
 			}
 		}
 		if !isOutage || !m.isPause {
-			header := ledger.Header{Height: block.Height, Round: block.Round, Rate: ledger.MaxRate}
+			header := ledger.Header{Height: block.Height, Round: block.Round, Rate: ledger.DefaultWriteCount * ledger.RateOne}
 			if round == returnRound-1 {
 				header.NamedRounds = m.outageNamedRounds
 			}
@@ -311,7 +311,7 @@ func TestTruncatedHistoryViolatesNoHoldRule(t *testing.T) {
 			if round < firstRound || round >= endRound {
 				return 0
 			}
-			return ledger.MaxWriteCount
+			return ledger.DefaultWriteCount
 		}
 	}
 	for name, model := range map[string]holdModel{

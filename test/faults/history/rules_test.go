@@ -31,10 +31,9 @@ func addUpload(earlyCount, lateCount, extraSize int, isAccepted bool) func(*scen
 }
 
 func addTraffic(earlyCount, lateCount int, traffic client.RoundTraffic) func(*scenario) {
-	const decoyCount = 40
 	p := fixture.Genesis.Configuration.Parameters
 	traffic.Round = 2
-	traffic.UploadBytes += earlyCount*(frameOverhead+submission.GetEarlySize(p, decoyCount)) + lateCount*(frameOverhead+submission.GetLateSize(p))
+	traffic.UploadBytes += earlyCount*(frameOverhead+submission.GetEarlySize(p)) + lateCount*(frameOverhead+submission.GetLateSize(p))
 	return func(s *scenario) { s.addHealth(client.Health{Traffic: []client.RoundTraffic{traffic}}) }
 }
 

@@ -11,21 +11,19 @@ import (
 )
 
 // computeUploadSize returns the bytes of a submission to groupCount groups. The sizes of its parts
-// follow from the configuration, the round and the member's index.
-func (c *checker) computeUploadSize(configuration *ledger.Configuration, name string, traffic client.RoundTraffic, groupCount int) int {
+// follow from the configuration.
+func computeUploadSize(configuration *ledger.Configuration, traffic client.RoundTraffic, groupCount int) int {
 	const overhead = node.FrameHeaderSize + protocol.SubmissionHeaderSize
-	member, _ := configuration.FindMemberByName(name)
-	round := submission.Round{LedgerID: c.tips[0].LedgerID, Configuration: configuration, Number: traffic.Round}
-	earlySize := overhead + submission.GetEarlySize(configuration.Parameters, submission.CountDecoys(round, member))
+	earlySize := overhead + submission.GetEarlySize(configuration.Parameters)
 	lateSize := overhead + submission.GetLateSize(configuration.Parameters)
 	return groupCount*(earlySize+lateSize) + traffic.AbandonedPartCount*earlySize + traffic.StripeRequestCount*overhead
 }
 
 // isPossibleUpload reports whether traffic is that of any number of groups under any configuration.
-func (c *checker) isPossibleUpload(name string, traffic client.RoundTraffic) bool {
+func (c *checker) isPossibleUpload(traffic client.RoundTraffic) bool {
 	for _, tip := range c.tips {
 		for groupCount := range ledger.GroupCount + 1 {
-			if traffic.UploadBytes == c.computeUploadSize(tip.Configuration, name, traffic, groupCount) {
+			if traffic.UploadBytes == computeUploadSize(tip.Configuration, traffic, groupCount) {
 				return max(traffic.AbandonedPartCount, traffic.StripeRequestCount) <= ledger.GroupCount
 			}
 		}
@@ -43,10 +41,10 @@ func (c *checker) checkTraffic(entryCounts map[memberRound]int) {
 	for _, event := range c.listHealthSamples() {
 		for _, traffic := range event.Health.Traffic {
 			key, configuration := memberRound{event.Node, traffic.Round}, configurations[traffic.Round]
-			isValid := c.isPossibleUpload(event.Node, traffic)
+			isValid := c.isPossibleUpload(traffic)
 			if configuration != nil && traffic.IsAccepted {
 				hasFailover := traffic.AbandonedPartCount > 0
-				isValid = isValid && traffic.UploadBytes == c.computeUploadSize(configuration, event.Node, traffic, ledger.GroupCount)
+				isValid = isValid && traffic.UploadBytes == computeUploadSize(configuration, traffic, ledger.GroupCount)
 				if !hasFailovers[key] && hasFailover {
 					c.FailoverRoundCount++
 				}

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"sync"
 
+	"meridian.example/meridian/internal/crypto/attempt"
+	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/protocol/delivery"
@@ -39,6 +41,8 @@ type Host struct {
 	strategy    Strategy
 	random      io.Reader
 	connections []*connection
+	// keys has the latest frame of each group.
+	keys [ledger.GroupCount]*protocol.MemberKeys
 	// firstRound and planRound are the first and the latest round with a plan.
 	firstRound, planRound uint64
 	plan                  Plan
@@ -104,10 +108,7 @@ func (c *connection) Send(frames ...node.Frame) {
 		if header.Round != h.planRound {
 			h.statistics.RoundCount++
 			h.firstRound, h.planRound = cmp.Or(h.firstRound, header.Round), header.Round
-			h.plan = h.strategy(Author{
-				Round:  submission.Round{LedgerID: h.tip.LedgerID, Configuration: h.tip.Configuration, Number: header.Round},
-				Member: h.member, Allowance: int(frame.Body[PointCountOffset]), Random: h.random,
-			})
+			h.plan = h.buildPlan(header.Round, int(frame.Body[PointCountOffset]))
 			// An oversized part closes a connection, and its replacement takes several rounds.
 			if h.plan.Standby.Early[0] != nil && len(h.connections) < 2*ledger.GroupCount {
 				h.plan = Plan{IsHonest: true}
@@ -117,6 +118,20 @@ func (c *connection) Send(frames ...node.Frame) {
 		c.sendPlannedParts(frame.Kind, header, frame.Body)
 		node.ReleaseBuffer(frame.Body)
 	}
+}
+
+// buildPlan applies the strategy, unless a session key is missing. No worker would then list the submission.
+func (h *Host) buildPlan(number uint64, allowance int) Plan {
+	round := submission.Round{LedgerID: h.tip.LedgerID, Configuration: h.tip.Configuration, Number: number}
+	var keys [ledger.GroupCount]attempt.PublicKey
+	for group, announced := range h.keys {
+		keys[group] = announced.Find(round.Configuration.Sequence, number).PublicKey
+	}
+	if slices.Contains(keys[:], attempt.PublicKey{}) {
+		return Plan{}
+	}
+	context := must.Get(attempt.NewContext(round.GetID(), keys))
+	return h.strategy(Author{Round: round, Member: h.member, Allowance: allowance, Keys: context.GetDigest(), Context: context, Random: h.random})
 }
 
 func (c *connection) sendPlannedParts(kind node.Kind, header protocol.SubmissionHeader, honestPart []byte) {
@@ -171,6 +186,9 @@ func (c *connection) rewriteFrame(kind node.Kind, body []byte) bool {
 	h := c.host
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	if kind == protocol.KindSessionKeys {
+		h.keys[c.group], _ = protocol.DecodeMemberKeys(body)
+	}
 	if kind == protocol.KindWelcome {
 		if !slices.Contains(h.connections, c) {
 			h.connections = append(h.connections, c)

@@ -6,7 +6,6 @@ import (
 
 	"meridian.example/meridian/internal/crypto/count"
 	"meridian.example/meridian/internal/must"
-	"meridian.example/meridian/internal/protocol/submission"
 	"meridian.example/meridian/internal/protocol/submission/submissiontest"
 )
 
@@ -40,16 +39,11 @@ func SendGarbage(a Author) Plan { return NewPlan(a.BuildGarbage(0)) }
 // SendBadProof sends a count proof that parses and fails verification.
 func SendBadProof(a Author) Plan { return NewPlan(a.BuildBadProof()) }
 
-// SendBadDecoy sends a decoy that only the audit rejects, whenever the member is a supplier.
-func SendBadDecoy(a Author) Plan {
-	if submission.CountDecoys(a.Round, a.Member) == 0 {
-		return SendHonestly(a)
-	}
-	return NewPlan(a.BuildBadDecoy())
+// SendOtherKeys names session keys that the groups have not announced.
+func SendOtherKeys(a Author) Plan {
+	a.Keys[0] ^= 1
+	return SendGarbage(a)
 }
-
-// SendGarbageDecoys supplies well-formed decoys that hold no attempt.
-func SendGarbageDecoys(a Author) Plan { return NewPlan(a.BuildGarbageDecoys()) }
 
 // ClaimFullAllowance writes nothing, and claims the full allowance.
 func ClaimFullAllowance(a Author) Plan { return NewPlan(a.BuildFalseCount(nil, a.Allowance)) }
@@ -73,8 +67,7 @@ type Deviation struct {
 	FailsLocalCheck bool
 }
 
-// ListDeviations returns all deviations of category that exist for the allowance and the
-// decoy count of author.
+// ListDeviations returns all deviations of category that exist for the allowance of author.
 func ListDeviations(category Category, author Author) []Deviation {
 	switch category {
 	case Duplicated:
@@ -82,7 +75,10 @@ func ListDeviations(category Category, author Author) []Deviation {
 	case Partial:
 		return partialDeviations
 	}
-	deviations := []Deviation{{"bad-count-proof", SendBadProof, true}, {"bad-count-share", sendBadCountShare, true}, {"unequal-count-proofs", sendUnequalProofs, false}}
+	deviations := []Deviation{
+		{"bad-count-proof", SendBadProof, true}, {"bad-count-share", sendBadCountShare, true}, {"unequal-count-proofs", sendUnequalProofs, false},
+		{"other-keys", SendOtherKeys, true},
+	}
 	for _, malformed := range author.ListCases() {
 		deviations = append(deviations, Deviation{malformed.Name, func(a Author) Plan {
 			a.Allowance = author.Allowance

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/config"
+	"meridian.example/meridian/internal/crypto/attempt"
 	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/internal/member"
 	"meridian.example/meridian/internal/member/private/writer"
@@ -60,6 +61,7 @@ type Cluster struct {
 	options     Options
 	layout      *devnet.Layout
 	startCounts map[Peer]int
+	sessionKeys map[uint64][ledger.GroupCount]attempt.PublicKey
 	// elapsed is the time since the start of round 1.
 	elapsed time.Duration
 	// events is sorted by time.
@@ -96,10 +98,10 @@ type Member struct {
 }
 
 // NewSmallParameters returns a table of 8 attempts, of which two collide with a
-// probability of 1 in 330,000.
+// probability of 1 in a million.
 func NewSmallParameters() ledger.Parameters {
 	parameters := ledgertest.GetVectorParameters()
-	parameters.ProjectionCount, parameters.CellCount, parameters.WriteCount, parameters.RoundCapacity = 4, 24, 4, 10
+	parameters.ProjectionCount, parameters.CellCount, parameters.WriteCount, parameters.RoundCapacity = 4, 32, 4, 10
 	return parameters
 }
 
@@ -110,6 +112,7 @@ func Start(t *testing.T, options Options) *Cluster {
 		options.Parameters = NewSmallParameters()
 	}
 	c := &Cluster{t: t, options: options, Servers: map[ledger.ServerID]*Server{}, Random: NewRandomSource(t, "test"), startCounts: map[Peer]int{}}
+	c.sessionKeys = map[uint64][ledger.GroupCount]attempt.PublicKey{}
 	c.elapsed, c.serverLinks = time.Millisecond, map[[2]Peer]*linkEnd{}
 	var err error
 	c.layout, err = deriveLayout(t, options)

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"meridian.example/meridian/internal/crypto/table"
+	"meridian.example/meridian/internal/crypto/cell"
 	"meridian.example/meridian/internal/member/private/writer"
 	"meridian.example/meridian/internal/member/public"
 	"meridian.example/meridian/internal/must"
@@ -50,9 +50,9 @@ func (c *Cluster) GetStatus(entry Entry) writer.Status {
 	return status
 }
 
-// GetTableContext returns the context of the table of round.
-func (c *Cluster) GetTableContext(round uint64) table.Context {
-	return c.GetSubmissionRound(round).GetTableContext()
+// GetFormat returns the format of the table of round.
+func (c *Cluster) GetFormat(round uint64) *cell.Format {
+	return c.GetSubmissionRound(round).GetFormat()
 }
 
 // HasAlarm reports whether the member shows an alarm of the given kind.

@@ -142,6 +142,9 @@ func (e *linkEnd) receiveFrame(kind node.Kind, body []byte) {
 func (e *linkEnd) Send(frames ...node.Frame) {
 	for _, sent := range frames {
 		frame := &Frame{From: e.local, To: e.remote, Kind: sent.Kind, Body: slices.Concat(sent.Prefix, sent.Body), source: e}
+		if sent.Kind == protocol.KindSessionKeys {
+			e.cluster.recordKeys(e.local.Server.Group, frame.Body)
+		}
 		if sent.IsPooled {
 			node.ReleaseBuffer(sent.Body)
 		}

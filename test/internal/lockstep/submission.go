@@ -1,11 +1,13 @@
 package lockstep
 
 import (
+	"meridian.example/meridian/internal/crypto/attempt"
 	"meridian.example/meridian/internal/crypto/dpf"
-	"meridian.example/meridian/internal/crypto/envelope"
+	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/protocol/submission"
 	"meridian.example/meridian/internal/protocol/submission/submissiontest"
+	"meridian.example/meridian/ledger"
 )
 
 // SubmissionID identifies the submission of one member for one round.
@@ -55,13 +57,29 @@ func (c *Cluster) GetSubmissionRound(round uint64) submission.Round {
 	return submission.Round{LedgerID: c.LedgerID, Configuration: c.Configuration, Number: round}
 }
 
-// GetEnvelopeContext returns the encryption context of round.
-func (c *Cluster) GetEnvelopeContext(round uint64) envelope.Context {
-	return envelope.Context{LedgerID: c.LedgerID, Round: round, Key: c.Configuration.JointKey()}
+// recordKeys stores what a worker of group is about to tell a member, before any filter.
+func (c *Cluster) recordKeys(group uint8, body []byte) {
+	announced := must.Get(protocol.DecodeMemberKeys(body))
+	for offset, key := range announced.Keys {
+		if round := announced.FirstRound + uint64(offset); key.PublicKey != (attempt.PublicKey{}) {
+			keys := c.sessionKeys[round]
+			keys[group] = key.PublicKey
+			c.sessionKeys[round] = keys
+		}
+	}
 }
 
-// ExpandWrite returns the table that a valid submission writes, without its decoys. Filters
-// must not call it.
+// ListSessionKeys returns the keys of round that workers have sent last.
+func (c *Cluster) ListSessionKeys(round uint64) [ledger.GroupCount]attempt.PublicKey {
+	return c.sessionKeys[round]
+}
+
+// GetAttemptContext returns the context of ListSessionKeys.
+func (c *Cluster) GetAttemptContext(round uint64) *attempt.Context {
+	return must.Get(attempt.NewContext(c.GetSubmissionRound(round).GetID(), c.sessionKeys[round]))
+}
+
+// ExpandWrite returns the table that a valid submission writes. Filters must not call it.
 func (c *Cluster) ExpandWrite(id SubmissionID, parts submissiontest.Parts) []byte {
 	c.t.Helper()
 	round, member := c.GetSubmissionRound(id.Round), uint32(id.Member)
@@ -69,8 +87,7 @@ func (c *Cluster) ExpandWrite(id SubmissionID, parts submissiontest.Parts) []byt
 	accumulator, cells := dpf.NewAccumulator(geometry), make([]byte, geometry.TableSize())
 	for group, early := range parts.Early {
 		share, err := dpf.ParseShare(dpf.Statement{
-			Geometry: geometry, Context: round.GetShareContext(member), Group: group,
-			Allowance: geometry.PointCount, DecoyCount: submission.CountDecoys(round, member),
+			Geometry: geometry, Context: round.GetShareContext(member), Group: group, Allowance: geometry.PointCount,
 		}, early)
 		c.Require(err)
 		_, err = share.AttachLate(parts.Late[group][:geometry.GetLateSize()])

@@ -178,14 +178,12 @@ func (n *Node) TakeSealedEntries() (entries []ledger.Entry) {
 		return n.sealQueuedRecords()
 	}
 	view := n.buildView(n.chain.Tip)
-	view.NextRound, view.Admission = view.Tip.Round+1, ledger.Admission{Allowance: ledger.MaxWriteCount, Probability: ledger.ProbabilityOne}
+	view.NextRound, view.Admission = view.Tip.Round+1, ledger.Admission{Allowance: ledger.DefaultWriteCount, Probability: ledger.ProbabilityOne}
+	view.SessionKeys = n.chain.ListSessionKeys(view.NextRound)
 	must.Succeed(n.writer.Advance(view))
 	var taken mailbox.Ciphertexts
-	var ciphertexts [][]byte
-	for index := range n.mailbox.Take(view.NextRound, view.Tip.Configuration.Hash(), ledger.MaxWriteCount, &taken) {
-		ciphertexts = append(ciphertexts, taken[index][:])
-	}
-	return slices.DeleteFunc(n.chain.DecryptAttempts(view.NextRound, ciphertexts), func(entry ledger.Entry) bool {
+	count := n.mailbox.Take(view.NextRound, view.ComputeKeysDigest(), ledger.DefaultWriteCount, &taken)
+	return slices.DeleteFunc(n.chain.DecryptAttempts(view.NextRound, taken[:count]), func(entry ledger.Entry) bool {
 		_, isSealed := seal.RecoverKeySeed(view.Tip.LedgerID, [][32]byte{n.keyring.EntrySecret}, entry)
 		return !isSealed
 	})

@@ -89,7 +89,7 @@ func (r *Rule) releaseExtraEntry(rosterSize int) {
 }
 
 // maxSteadyCount is the most entries of one member in one round duration that are no burst.
-const maxSteadyCount = 2 * ledger.MaxWriteCount
+const maxSteadyCount = 2 * ledger.DefaultWriteCount
 
 // spreadBursts spreads over their whole debt the entries that would otherwise be released together.
 func (r *Rule) spreadBursts() {

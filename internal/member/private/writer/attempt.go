@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"meridian.example/meridian/internal/crypto/envelope"
+	attempts "meridian.example/meridian/internal/crypto/attempt"
 	"meridian.example/meridian/internal/member/mailbox"
 	"meridian.example/meridian/internal/member/private/outbox"
 	"meridian.example/meridian/ledger"
@@ -28,6 +28,9 @@ type roundPlan struct {
 	// repacking has left one waiting.
 	newestRecord *request
 	isFull       bool
+	// encrypter is nil, or has the keys whose digest is keys.
+	encrypter *attempts.Encrypter
+	keys      attempts.Digest
 	// offer is nil or was published; prepared lists its attempts, decoys last.
 	offer    *mailbox.Offer
 	prepared []preparedAttempt
@@ -58,7 +61,7 @@ func (s *sender) fillMailbox() error {
 			writeDraws: s.plan.writeDraws[:0], decoyCount: s.takeDecoys(round),
 		}
 	}
-	if s.plan.offer != nil && s.plan.offer.GetConfigurationHash() != s.view.Tip.Configuration.Hash() {
+	if s.plan.offer != nil && s.plan.offer.GetKeys() != s.view.ComputeKeysDigest() {
 		s.withdrawOffer()
 	}
 	if s.shouldRepack() {
@@ -101,6 +104,9 @@ func (s *sender) countUsableWrites() int {
 
 // prepareAttempts encrypts the selected entries that are not in the current offer.
 func (s *sender) prepareAttempts(selected []entry) ([]preparedAttempt, error) {
+	if len(selected) == 0 || !s.updateEncrypter() {
+		return nil, nil
+	}
 	reusable := slices.Clone(s.plan.prepared)
 	prepared := make([]preparedAttempt, 0, len(selected))
 	for _, next := range selected {
@@ -118,6 +124,17 @@ func (s *sender) prepareAttempts(selected []entry) ([]preparedAttempt, error) {
 	return prepared, nil
 }
 
+// updateEncrypter reports whether the view has three valid keys. Without them, no worker lists the member's share.
+func (s *sender) updateEncrypter() bool {
+	if digest := s.view.ComputeKeysDigest(); digest != s.plan.keys {
+		s.plan.encrypter, s.plan.keys = nil, digest
+		if context, err := attempts.NewContext(s.view.GetRoundID(), s.view.SessionKeys); err == nil && !slices.Contains(s.view.SessionKeys[:], attempts.PublicKey{}) {
+			s.plan.encrypter = attempts.NewEncrypter(context)
+		}
+	}
+	return s.plan.encrypter != nil
+}
+
 // readEntry returns an entry of a pack, or creates a decoy.
 func (s *sender) readEntry(source entry) (outbox.Entry, error) {
 	if source.pack != nil {
@@ -133,8 +150,8 @@ func (s *sender) encryptEntry(source entry) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	context := envelope.Context{LedgerID: s.keys.ledgerID, Round: s.plan.round, Key: s.view.Tip.Configuration.JointKey()}
-	return envelope.Encrypt(context, ed25519.NewKeyFromSeed(plain.KeySeed[:]), plain.Payload, s.keys)
+	encrypted, err := s.plan.encrypter.Encrypt(ed25519.NewKeyFromSeed(plain.KeySeed[:]), plain.Payload, s.keys)
+	return encrypted[:], err
 }
 
 // publishAttempts atomically replaces the offer. If Take has removed the previous offer,
@@ -156,7 +173,7 @@ func (s *sender) replaceOffer(prepared []preparedAttempt) bool {
 		for index, added := range prepared {
 			ciphertexts[index] = added.ciphertext
 		}
-		next = mailbox.NewOffer(s.plan.round, s.view.Tip.Configuration.Hash(), ciphertexts)
+		next = mailbox.NewOffer(s.plan.round, s.view.ComputeKeysDigest(), ciphertexts)
 	}
 	if !s.mailbox.ReplaceOffer(s.plan.offer, next) {
 		return false

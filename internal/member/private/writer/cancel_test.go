@@ -292,7 +292,7 @@ func TestCancelAndTakeExcludeEachOther(t *testing.T) {
 		})
 		<-isStarted
 		for range index { // varies which call comes first
-			new(mailbox.Mailbox).Take(1, ledger.Hash{}, 1, new(mailbox.Ciphertexts))
+			new(mailbox.Mailbox).Take(1, h.view.ComputeKeysDigest(), 1, new(mailbox.Ciphertexts))
 		}
 		sent := h.sendRound()
 		canceller.Wait()

@@ -136,18 +136,16 @@ func TestTakeYieldsZerosUnlessOfferMatches(t *testing.T) {
 	h := newHarness(t)
 	h.submitEntry("a", "a")
 	id := h.submitEntry("b", "b")
-	configurationHash := h.chain.Tip.Configuration.Hash()
 	for _, test := range []struct {
 		name                     string
 		offeredRound, takenRound uint64
-		configurationHash        ledger.Hash
-		isSent                   bool
+		hasOtherKeys, isSent     bool
 	}{
-		{"earlier round", 3, 2, configurationHash, false},
-		{"later round", 3, 4, configurationHash, false},
-		{"other configuration", 5, 5, ledger.Hash{1}, false},
-		{"closed round", 5, 5, configurationHash, false},
-		{"fewer cells than offered", 6, 6, configurationHash, true},
+		{"earlier round", 3, 2, false, false},
+		{"later round", 3, 4, false, false},
+		{"other keys", 5, 5, true, false},
+		{"closed round", 5, 5, false, false},
+		{"fewer cells than offered", 6, 6, false, true},
 	} {
 		// The chain follows, so that every offered round is within the attempt window.
 		for h.chain.Tip.Round+2 < test.offeredRound {
@@ -156,7 +154,11 @@ func TestTakeYieldsZerosUnlessOfferMatches(t *testing.T) {
 		}
 		h.view.NextRound = test.offeredRound
 		h.advanceWriter()
-		count := h.writer.mailbox.Take(test.takenRound, test.configurationHash, 1, new(mailbox.Ciphertexts))
+		keys := h.view.ComputeKeysDigest()
+		if test.hasOtherKeys {
+			keys[0]++
+		}
+		count := h.writer.mailbox.Take(test.takenRound, keys, 1, new(mailbox.Ciphertexts))
 		if isSent := count > 0; isSent != test.isSent {
 			t.Errorf("%s: isSent = %t", test.name, isSent)
 		}

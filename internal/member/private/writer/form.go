@@ -17,7 +17,7 @@ const (
 	// record, and a restart seals an incomplete pack again.
 	maxStreamEntryCount = 32
 	// maxHoleCount limits the holes that one plan fills.
-	maxHoleCount = ledger.MaxWriteCount
+	maxHoleCount = ledger.DefaultWriteCount
 	// maxExaminedCount limits the eligible requests that are examined for one pack.
 	maxExaminedCount = 1 << 14
 )

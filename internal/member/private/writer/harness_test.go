@@ -165,6 +165,7 @@ func (h *harness) advanceWriter() {
 	h.t.Helper()
 	h.updateTime()
 	h.view.Tip, h.view.Summaries, h.view.AttendedRounds = h.chain.Tip, nil, slices.Sorted(slices.Values(slices.Concat(h.view.AcceptedRounds, h.excludedRounds)))
+	h.view.SessionKeys = h.chain.ListSessionKeys(h.view.NextRound)
 	for index := h.store.Tip().Height; index < h.chain.Tip.Height; index++ {
 		switch block := h.chain.Blocks[index]; {
 		case !h.isStorePaused:
@@ -226,13 +227,8 @@ func (h *harness) submitEntry(payload, orderingKey string) ledger.Hash {
 // sendRound takes the next round's attempts and decrypts them as the servers would.
 func (h *harness) sendRound() (entries []ledger.Entry) {
 	var taken mailbox.Ciphertexts
-	var ciphertexts [][]byte
-	tip := h.chain.Tip
-	for index := range h.writer.mailbox.Take(h.view.NextRound, tip.Configuration.Hash(), int(h.view.Admission.Allowance), &taken) {
-		ciphertexts = append(ciphertexts, taken[index][:])
-	}
-	entries = h.chain.DecryptAttempts(h.view.NextRound, ciphertexts)
-	testutil.RequireEqual(h.t, "valid attempts", len(entries), len(ciphertexts))
+	count := h.writer.mailbox.Take(h.view.NextRound, h.view.ComputeKeysDigest(), int(h.view.Admission.Allowance), &taken)
+	entries = h.chain.DecryptAttempts(h.view.NextRound, taken[:count])
 	h.view.NextRound++
 	h.advanceWriter()
 	return entries

@@ -20,7 +20,7 @@ func (h *harness) checkFullSpeed(entryCount int) error {
 	entryCount -= h.runRounds(steadyRoundCount)
 	for shortfallCount := 0; entryCount > 0; {
 		savedCount := h.runRounds(1)
-		if savedCount < min(entryCount, ledger.MaxWriteCount) {
+		if savedCount < min(entryCount, ledger.DefaultWriteCount) {
 			shortfallCount++
 		}
 		if entryCount -= savedCount; shortfallCount > maxShortfallCount {

@@ -50,12 +50,12 @@ func TestPortUsesItsAllowanceWhileBlocksLag(t *testing.T) {
 	var events []SubmissionInput
 	var previous []ledger.Entry
 	for round := range 12 {
-		for range ledger.MaxWriteCount {
+		for range ledger.DefaultWriteCount {
 			events = append(events, newPortEvent(len(events), len(events)%shipperCount))
 			h.submitAll(events[len(events)-1])
 		}
 		entries := h.sendRound()
-		testutil.RequireEqual(t, fmt.Sprint("entries of round ", round), len(entries), ledger.MaxWriteCount)
+		testutil.RequireEqual(t, fmt.Sprint("entries of round ", round), len(entries), ledger.DefaultWriteCount)
 		if round > 0 { // Each block arrives after the next round is sent.
 			slices.Reverse(previous)
 			h.appendBlock(h.view.NextRound-2, previous...)
@@ -104,7 +104,7 @@ func TestRecordWithItsOwnKeyPassesAList(t *testing.T) {
 		live := newPortEvent(1000+index, 0)
 		live.OrderingKey = "live"
 		id := h.submitAll(live)[0]
-		testutil.RequireEqual(t, "entries of the round", h.runRounds(1), ledger.MaxWriteCount)
+		testutil.RequireEqual(t, "entries of the round", h.runRounds(1), ledger.DefaultWriteCount)
 		h.expectState(id, StateSaved, "")
 	}
 }
@@ -163,7 +163,7 @@ func TestHoleIsFilledInOrder(t *testing.T) {
 					records, backup = slices.Delete(records, 1, 2), h.backUpOutbox()
 				}
 				interruptMember(h, backup)
-				h.view.Admission.Allowance = ledger.MaxWriteCount
+				h.view.Admission.Allowance = ledger.DefaultWriteCount
 				h.runRounds(30)
 				for _, recipient := range h.chain.Members[1:3] {
 					for _, record := range h.expectInbox(recipient, records...) {
@@ -380,7 +380,7 @@ func TestKnownIssueRecordStaysHeldAfterTheLossOfTheKeyFile(t *testing.T) {
 	h.leaveHole()
 	h.view.Admission.Allowance = 0
 	h.changeOwnKey(true)
-	h.view.Admission.Allowance = ledger.MaxWriteCount
+	h.view.Admission.Allowance = ledger.DefaultWriteCount
 	h.restartMember(memfs.New(2))
 	h.runRounds(30)
 	var result error
@@ -405,24 +405,22 @@ func TestTakeDuringARepackKeepsTheOfferedPacks(t *testing.T) {
 	t.Parallel()
 	h := newPortHarness(t, 0)
 	var records []SubmissionInput
-	for index := range 2 * ledger.MaxWriteCount {
+	for index := range 2 * ledger.DefaultWriteCount {
 		records = append(records, SubmissionInput{Recipients: []string{"member-1", "member-2"}, Body: fmt.Append(nil, index), IdempotencyKey: fmt.Sprint(index)})
 	}
-	h.submitSingly(records[:ledger.MaxWriteCount]...)
+	h.submitSingly(records[:ledger.DefaultWriteCount]...)
 	var taken mailbox.Ciphertexts
-	var ciphertexts [][]byte
+	takenCount := 0
 	h.writer.sender.keys.random = hookReader{h.random, sync.OnceFunc(func() { // The first read is the nonce of the new pack.
-		for index := range h.writer.mailbox.Take(h.view.NextRound, h.chain.Tip.Configuration.Hash(), ledger.MaxWriteCount, &taken) {
-			ciphertexts = append(ciphertexts, taken[index][:])
-		}
+		takenCount = h.writer.mailbox.Take(h.view.NextRound, h.view.ComputeKeysDigest(), ledger.DefaultWriteCount, &taken)
 	})}
-	h.submitSingly(records[ledger.MaxWriteCount:]...)
-	entries := h.chain.DecryptAttempts(h.view.NextRound, ciphertexts)
-	testutil.RequireEqual(t, "taken entries", len(entries), ledger.MaxWriteCount)
+	h.submitSingly(records[ledger.DefaultWriteCount:]...)
+	entries := h.chain.DecryptAttempts(h.view.NextRound, taken[:takenCount])
+	testutil.RequireEqual(t, "taken entries", len(entries), ledger.DefaultWriteCount)
 	h.view.NextRound++
 	h.advanceWriter()
 	h.certifyRound(entries[1:]...)
-	testutil.RequireEqual(t, "queued records", h.writer.GetQueuedCount(), 1+ledger.MaxWriteCount)
+	testutil.RequireEqual(t, "queued records", h.writer.GetQueuedCount(), 1+ledger.DefaultWriteCount)
 	testutil.RequireEqual(t, "entries of the retry and of the later records", h.runRounds(3), 2)
 	h.expectInboxesInOrder(records, 3)
 }

@@ -61,7 +61,7 @@ func (s streamSize) countEntries() int { return (int(s) + seal.EntryDataSize - 1
 // shouldSplit reports whether the records of a lane need more than a round if each is in one pack, and
 // fewer entries if the recipients that get the same records share a stream.
 func (q *queue) shouldSplit(lane requestList) bool {
-	if len(lane) <= ledger.MaxWriteCount {
+	if len(lane) <= ledger.DefaultWriteCount {
 		return false
 	}
 	type stream struct {
@@ -98,5 +98,5 @@ func (q *queue) shouldSplit(lane requestList) bool {
 			scaledSplitCount, isCounted[s] = scaledSplitCount+scale*size.countEntries()*s.recordCount/max(s.laneLength, 1), true
 		}
 	}
-	return unsplitCount > ledger.MaxWriteCount && scaledSplitCount < scale*unsplitCount
+	return unsplitCount > ledger.DefaultWriteCount && scaledSplitCount < scale*unsplitCount
 }

@@ -26,8 +26,10 @@ type Author struct {
 	Member    uint32
 	Allowance int
 	// Keys identifies the session keys that the submission names.
-	Keys   attempt.Digest
-	Random io.Reader
+	Keys attempt.Digest
+	// Context is nil, or has the digest Keys.
+	Context *attempt.Context
+	Random  io.Reader
 }
 
 // draft is the content of a submission under construction.

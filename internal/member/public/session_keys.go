@@ -1,0 +1,112 @@
+package public
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"meridian.example/meridian/internal/crypto/attempt"
+	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/ledger"
+)
+
+// keyMarginDivisor gives the part of a round before the take in which its keys no longer change.
+// Otherwise a group could change its key too late for the writer. The member's share would then be
+// accepted and empty, which mutes it unseen. With the earlier key, the member is told of a miss.
+const keyMarginDivisor = 8
+
+// roundKeys are the three groups' session keys for one round. A missing one is zero.
+type roundKeys struct {
+	round attempt.Round
+	keys  [ledger.GroupCount]attempt.PublicKey
+}
+
+// sessionKeys holds the keys that workers have announced. It is safe for concurrent use.
+type sessionKeys struct {
+	mutex sync.Mutex
+	// newer[g] is the latest frame of group g, which is from senders[g]. older[g] is the latest
+	// from any other worker, so no worker can hide the others' keys.
+	older, newer [ledger.GroupCount]*protocol.MemberKeys
+	senders      [ledger.GroupCount]*workerRecord
+	// selected is what the writer has been given.
+	selected roundKeys
+}
+
+func (c *connection) handleSessionKeys(body []byte) error {
+	keys, err := protocol.DecodeMemberKeys(body)
+	if err != nil {
+		return err
+	}
+	k := &c.links.keys
+	k.mutex.Lock()
+	if k.senders[c.group] != c.worker {
+		k.older[c.group], k.senders[c.group] = k.newer[c.group], c.worker
+	}
+	k.newer[c.group] = keys
+	k.mutex.Unlock()
+	c.links.onChange()
+	return nil
+}
+
+// selectKeys returns the keys for round number. If isFinal is set, it keeps the previous result for that round.
+func (k *sessionKeys) selectKeys(tip ledger.Tip, number uint64, isFinal bool) roundKeys {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	round := attempt.Round{LedgerID: tip.LedgerID, ConfigurationHash: tip.Configuration.Hash(), Number: number}
+	if isFinal && k.selected.round == round {
+		return k.selected
+	}
+	var announced [2][ledger.GroupCount]protocol.MemberKey
+	for group := range ledger.GroupCount {
+		announced[0][group], announced[1][group] = k.older[group].Find(tip.Configuration.Sequence, number), k.newer[group].Find(tip.Configuration.Sequence, number)
+	}
+	k.selected = selectByHints(round, announced[0], announced[1])
+	return k.selected
+}
+
+// selectByHints takes each group's key from older or from newer, so that the most hints agree. One
+// dishonest worker is outvoted. A tie goes to newer, since failed workers name replaced aggregators.
+func selectByHints(round attempt.Round, older, newer [ledger.GroupCount]protocol.MemberKey) (best roundKeys) {
+	bestCount := -1
+	for usesNewer := range 1 << ledger.GroupCount {
+		candidate, isRepeated := roundKeys{round: round}, false
+		for group := range candidate.keys {
+			candidate.keys[group] = cmp.Or(older[group].PublicKey, newer[group].PublicKey)
+			if usesNewer>>group&1 == 1 {
+				isRepeated = isRepeated || newer[group].PublicKey == candidate.keys[group] || newer[group].PublicKey == attempt.PublicKey{}
+				candidate.keys[group] = newer[group].PublicKey
+			}
+		}
+		if isRepeated {
+			continue
+		}
+		digest, count := candidate.computeDigest(), 0
+		for _, key := range slices.Concat(older[:], newer[:]) {
+			if key.Hint == protocol.KeysHint(digest[:]) {
+				count++
+			}
+		}
+		if count >= bestCount {
+			best, bestCount = candidate, count
+		}
+	}
+	return best
+}
+
+// selectWriterKeys returns the keys under which the writer encrypts for round number.
+func (n *Node) selectWriterKeys(tip ledger.Tip, number uint64) [ledger.GroupCount]attempt.PublicKey {
+	if number == 0 {
+		return [ledger.GroupCount]attempt.PublicKey{}
+	}
+	configuration := tip.Configuration
+	margin := n.sender.getLead() + getPrepareLead(configuration) + configuration.Parameters.RoundDuration/keyMarginDivisor
+	return n.links.keys.selectKeys(tip, number, configuration.RoundAt(n.clock.Now().Add(margin)) >= number).keys
+}
+
+// computeDigest returns zero if a key is missing. No worker lists such a submission.
+func (k roundKeys) computeDigest() attempt.Digest {
+	if slices.Contains(k.keys[:], attempt.PublicKey{}) {
+		return attempt.Digest{}
+	}
+	return attempt.ComputeDigest(k.round, k.keys)
+}
