@@ -101,7 +101,7 @@ func FuzzDecryptEntries(f *testing.F) {
 		}
 	}
 	f.Fuzz(func(t *testing.T, encrypted, keys []byte) {
-		entries, err := delivery.DecryptEntries(encrypted, keys)
+		entries, _, err := delivery.DecryptEntries(encrypted, keys)
 		if err == nil && len(encrypted)*delivery.EntryKeySize != len(keys)*attempt.EncryptedPayloadSize {
 			t.Errorf("%d bytes of entries decrypt with %d bytes of keys", len(encrypted), len(keys))
 		}

@@ -78,6 +78,8 @@ var removals = []removal{
 	newRemoval("shares keep their torsion", attemptPackage, "TestTorsionInSharesChangesNoEntry", attemptPackage+"/batch.go", "points[index].MultByCofactor(", "points[index].Set("),
 	newRemoval("weights ignore the shares", attemptPackage, "TestIncorrectSharesAreRefused", attemptPackage+"/batch.go", "[]byte{byte(group)}, encodedShares)", "[]byte{byte(group)})"),
 	newRemoval("recovered keys keep their torsion", attemptPackage, "TestEveryStringDecrypts", attemptPackage+"/elligator.go", "output.MultByCofactor(r.decodePoint(output))", "r.decodePoint(output)"),
+	newRemoval("members accept altered padding", "internal/protocol/delivery", "TestEveryAlteredByteIsRefused",
+		"internal/protocol/delivery/announcement.go", "digest != a.PaddingDigest", "$0 && false"),
 
 	// Uniformity of real attempts.
 	newRemoval("points lack torsion", combinePackage, classifierTest, attemptPackage+"/elligator.go", "choices>>bit&1", "0"),

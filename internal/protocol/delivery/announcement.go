@@ -2,6 +2,7 @@ package delivery
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 
@@ -14,6 +15,9 @@ import (
 // EntryKeySize is the size of an entry's cipher key and its one-time public key, in that order.
 const EntryKeySize = len(attempt.CipherKey{}) + len(ledger.PublicKey{})
 
+// lengthFieldSize is the offset of the payload in an encrypted entry.
+const lengthFieldSize = attempt.EncryptedPayloadSize - attempt.MaxPayloadSize
+
 // Announcement is a certified header, and what turns a content into its block.
 type Announcement struct {
 	// Block has neither entries nor a change.
@@ -23,16 +27,23 @@ type Announcement struct {
 	IsEncrypted bool
 	// Keys has EntryKeySize bytes for each encrypted entry. They are zero if the block drops the entry.
 	// A member that takes no stripe from the worker gets none.
-	Keys []byte
+	Keys          []byte
+	PaddingDigest PaddingDigest
 }
+
+// PaddingDigest covers the bytes of encrypted entries that their block does not: length fields, padding and
+// dropped entries. Stripes travel outside TLS, so a party on the path could otherwise alter
+// one byte, and learn a payload's length from whether the member accepts the block.
+type PaddingDigest [16]byte
 
 type announcementHeader struct {
 	ContentID           ContentID
+	PaddingDigest       PaddingDigest
 	IsEncrypted         bool
 	BlockSize, KeysSize uint32
 }
 
-const announcementHeaderSize = 25
+const announcementHeaderSize = 41
 
 // GetAnnouncementSize returns the size of an encoded Announcement that is padded to keyCount keys.
 func GetAnnouncementSize(keyCount int) int {
@@ -43,7 +54,7 @@ func GetAnnouncementSize(keyCount int) int {
 func (a *Announcement) Encode(keyCount int) []byte {
 	block := must.Get(a.Block.MarshalBinary())
 	encoded := make([]byte, GetAnnouncementSize(max(keyCount, len(a.Keys)/EntryKeySize)))
-	must.Get(binary.Encode(encoded, binary.BigEndian, announcementHeader{a.ContentID, a.IsEncrypted, uint32(len(block)), uint32(len(a.Keys))}))
+	must.Get(binary.Encode(encoded, binary.BigEndian, announcementHeader{a.ContentID, a.PaddingDigest, a.IsEncrypted, uint32(len(block)), uint32(len(a.Keys))}))
 	copy(encoded[announcementHeaderSize:], block)
 	copy(encoded[announcementHeaderSize+len(block):], a.Keys)
 	return encoded
@@ -59,7 +70,7 @@ func DecodeAnnouncement(encoded []byte) (*Announcement, error) {
 	if uint64(header.BlockSize)+uint64(header.KeysSize) > uint64(len(body)) {
 		return nil, fmt.Errorf("announcement declares %d and %d bytes, and holds %d", header.BlockSize, header.KeysSize, len(body))
 	}
-	a := &Announcement{ContentID: header.ContentID, IsEncrypted: header.IsEncrypted, Keys: bytes.Clone(body[header.BlockSize:][:header.KeysSize])}
+	a := &Announcement{ContentID: header.ContentID, PaddingDigest: header.PaddingDigest, IsEncrypted: header.IsEncrypted, Keys: bytes.Clone(body[header.BlockSize:][:header.KeysSize])}
 	return a, a.Block.UnmarshalBinary(body[:header.BlockSize])
 }
 
@@ -68,10 +79,15 @@ func DecodeAnnouncement(encoded []byte) (*Announcement, error) {
 func (a *Announcement) openContent(content []byte) (block *ledger.Block, buffer []byte, err error) {
 	block = &ledger.Block{}
 	if a.IsEncrypted {
-		block.Entries, err = decryptEntries(content, a.Keys, func(size int) []byte {
+		var digest PaddingDigest
+		block.Entries, digest, err = decryptEntries(content, a.Keys, func(size int) []byte {
 			buffer = node.AcquireBuffer(size)
 			return buffer
 		})
+		if digest != a.PaddingDigest && len(block.Entries) > 0 {
+			// The block then fails the same check as one with an altered payload, after the same time.
+			block.Entries[0].Payload = digest[:]
+		}
 	} else {
 		err = block.UnmarshalBinary(content)
 	}
@@ -81,23 +97,27 @@ func (a *Announcement) openContent(content []byte) (block *ledger.Block, buffer 
 
 // DecryptEntries applies the Keys of an Announcement to encrypted entries. The caller must
 // check the result against a certified header.
-func DecryptEntries(encrypted, keys []byte) ([]ledger.Entry, error) {
+func DecryptEntries(encrypted, keys []byte) ([]ledger.Entry, PaddingDigest, error) {
 	return decryptEntries(encrypted, keys, func(size int) []byte { return make([]byte, size) })
 }
 
 // decryptEntries returns payloads within the result of one call of allocate.
-func decryptEntries(encrypted, keys []byte, allocate func(size int) []byte) ([]ledger.Entry, error) {
+func decryptEntries(encrypted, keys []byte, allocate func(size int) []byte) ([]ledger.Entry, PaddingDigest, error) {
 	count := len(keys) / EntryKeySize
 	if len(keys) != count*EntryKeySize || len(encrypted) != count*attempt.EncryptedPayloadSize {
-		return nil, fmt.Errorf("content has %d bytes of entries and %d bytes of keys, expected %d and %d for each entry",
+		return nil, PaddingDigest{}, fmt.Errorf("content has %d bytes of entries and %d bytes of keys, expected %d and %d for each entry",
 			len(encrypted), len(keys), attempt.EncryptedPayloadSize, EntryKeySize)
 	}
-	entries, buffers := make([]ledger.Entry, 0, count), allocate(len(encrypted))
+	entries, buffers, padding := make([]ledger.Entry, 0, count), allocate(len(encrypted)), sha256.New()
 	for index := range count {
+		entry, payloadEnd := (*attempt.EncryptedPayload)(encrypted[index*attempt.EncryptedPayloadSize:]), lengthFieldSize
 		if key := (*attempt.CipherKey)(keys[index*EntryKeySize:]); *key != (attempt.CipherKey{}) {
-			payload := (*attempt.EncryptedPayload)(encrypted[index*attempt.EncryptedPayloadSize:]).Decrypt(key, (*attempt.EncryptedPayload)(buffers[index*attempt.EncryptedPayloadSize:]))
+			payload := entry.Decrypt(key, (*attempt.EncryptedPayload)(buffers[index*attempt.EncryptedPayloadSize:]))
 			entries = append(entries, ledger.Entry{PublicKey: ledger.PublicKey(keys[index*EntryKeySize+len(key):]), Payload: payload})
+			payloadEnd += len(payload)
 		}
+		padding.Write(entry[:lengthFieldSize])
+		padding.Write(entry[payloadEnd:])
 	}
-	return entries, nil
+	return entries, PaddingDigest(padding.Sum(nil)), nil
 }

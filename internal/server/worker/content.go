@@ -17,8 +17,10 @@ type earlyContent struct {
 	*protocol.EncryptedEntries
 	content *sharedContent
 	// keys is nil until the candidate is decided and decrypted.
-	keys   *protocol.EntryKeys
-	isSent bool
+	keys *protocol.EntryKeys
+	// paddingDigest is set by isDecryptedTo.
+	paddingDigest delivery.PaddingDigest
+	isSent        bool
 }
 
 // HandleEncryptedEntries queues the entries of a candidate for the members.
@@ -79,6 +81,7 @@ func (c *earlyContent) isDecryptedTo(block *ledger.Block) bool {
 	if c.Round != block.Header.Round || block.Change != nil || c.keys == nil {
 		return false
 	}
-	entries, err := delivery.DecryptEntries(c.Entries, c.keys.Keys)
+	entries, paddingDigest, err := delivery.DecryptEntries(c.Entries, c.keys.Keys)
+	c.paddingDigest = paddingDigest
 	return err == nil && slices.EqualFunc(entries, block.Entries, func(a, b ledger.Entry) bool { return a.PublicKey == b.PublicKey && bytes.Equal(a.Payload, b.Payload) })
 }

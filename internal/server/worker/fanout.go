@@ -67,7 +67,7 @@ func (w *Worker) AddBlock(block *ledger.Block) {
 	announcement := delivery.Announcement{Block: ledger.Summary{Header: *header, Certificate: block.Certificate}}
 	next.shortAnnouncement = announcement.Encode(0)
 	if early := w.fanout.takeContent(block); early != nil {
-		next.content, announcement.IsEncrypted, announcement.Keys = early.content, true, early.keys.Keys
+		next.content, announcement.IsEncrypted, announcement.Keys, announcement.PaddingDigest = early.content, true, early.keys.Keys, early.paddingDigest
 	} else {
 		next.content = newSharedContent(parameters, header.Round, must.Get(block.MarshalBinary()))
 	}
