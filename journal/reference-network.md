@@ -5,3 +5,42 @@
 6,000 members and their servers saturate a machine with 32 threads, and the emulated links scale 300 members up to that size, with frames 20 times as long.
 Neither shows what a deployment gets. So: with protocol 4 and named rounds, what is the p99 of the Compact load on the reference network, where does
 the time go, and what does one slow aggregator cost? The smallest set of machines that answers it has 15 servers with 4 cores, and 30 machines with 8 cores and 200 member processes each.
+
+## Method
+
+3 x 5 replicas on links of 1 Gbit/s, which their settings declare. 4,000 members are near, at a round trip of 30 ms, and 2,000 far, at 250 ms with 0.5% loss. Each is a process with packet shaping.
+The load is 40 entries a second for 60 s, and the ten busiest authors post sealed records over HTTP. All machines are virtual EPYC machines with AVX-512.
+Their traffic crosses software tunnels with an MTU of 60,000 bytes, which take as much processor time as the server does. Each figure is one run.
+
+## Just after the switch to protocol 4
+
+Commit ae53890, with TCP and the hold rule. Other tenants took 0.04 to 0.5 cores of a server, and up to 3.1 of the 8 cores of a members' machine. No entry was lost, altered, duplicated or misordered.
+
+| Seconds | p50 | p99 | b02b658, p50 and p99, on other noisy machines |
+| --- | ---: | ---: | --- |
+| Near members | 1.54 | 2.39 | 1.77, 3.11, public entries only |
+| Far members | 1.86 | 3.78 | 2.21, 4.39, public entries only |
+| Sealed records of the ten busiest authors | | 2.57 | 6.02, 63.7 |
+| The same, until the recipient's client has them | 2.42 | 3.92 | |
+| Limit for a far member: next round, uploads, distance, and 1,266 MB over 15 links | 1.20 | 2.02 | |
+
+Milliseconds from the round's start, as medians over 60 rounds. The shares are those of the servers' machines.
+
+| Phase | Half | 90% | Last | Computing, sending, stolen, waiting, % | Out, Mbit/s | Why the last was last |
+| --- | ---: | ---: | ---: | --- | ---: | --- |
+| Collect | 129 | 173 | 202 | 7, 14, 4, 76 | 320 | It waited for a core, or for late parts |
+| Audit | 205 | 208 | 208 | 5, 9, 2, 84 | 223 | The last worker's list |
+| Select decoys | 227 | 228 | 228 | 7, 11, 4, 78 | 244 | The same |
+| Combine | 243 | 245 | 245 | 8, 11, 4, 77 | 371 | The same |
+| Order | 280 | 288 | 297 | 13, 14, 4, 68 | 566 | It started late |
+| Decrypt and certify | 300 | 304 | 318 | 27, 25, 5, 43 | full | It started late, or waited for a core |
+| Deliver | 788 | 1,057 | 1,878 | 13, 24, 5, 58 | 841 | Loss, and stolen time of its machine |
+
+The certificate now exists at 304 ms, against 686 ms before. What remains:
+
+- **The links decide.** Members received 211 KB a round, of which about 175 are content, because far members get parity. Delivery overlaps the next round's uploads.
+- **A healthy server of each group was ejected,** for about 20 s. Its members were left out of a round or two, so participation fell to 3,178, and the other four links were 90% full. Members changed their worker 5,443 times.
+- The slowest 1% of the entries waited 2.4 s for the round that saved them, with 1.6 attempts. So lost rounds make the tail, not slow ones.
+
+**With one aggregator's link at 300 Mbit/s for 30 s,** the p99 was 9.1 s, against 83.7 s with b02b658. Two rounds were void, and members changed their worker 19,428 times.
+The slow server lost its role within 2 s, but was readmitted while it was still slow. The other two groups ejected servers too. Its successor was the machine that lost most time to its host, 1.1 cores, and the audit ended at 415 ms.
