@@ -19,9 +19,9 @@ const (
 	maxUsableCapacity   = 800
 	maxUsableCellCount  = 2048
 	minCellsPerAttempt  = 2
-	maxServerInputSize  = 512 << 20 // per round and per second
-	maxAttemptRate      = 2560      // per second
-	minDeadlineFraction = 10        // of a round, between send_window and submission_deadline
+	maxServerInputSize  = 1 << 30 // per round and per second
+	maxAttemptRate      = 2560    // per second
+	minDeadlineFraction = 10      // of a round, between send_window and submission_deadline
 )
 
 // Sizes of the round protocol. The tests of this package compare them with the encodings.
@@ -37,6 +37,14 @@ const (
 // value on, so 136 becomes 128.
 func (p Parameters) GetTableCellCount() int {
 	return min(1<<bits.Len(uint(max(p.CellCount*15/16, p.WriteCount, minTableCellCount)-1)), maxProjectionCellCount)
+}
+
+// CheckNewCellCount refuses a CellCount that GetTableCellCount would round.
+func (p Parameters) CheckNewCellCount() error {
+	if count := p.GetTableCellCount(); count != p.CellCount {
+		return fmt.Errorf("cell_count is %d, expected a power of two from %d to %d, such as %d", p.CellCount, minTableCellCount, maxProjectionCellCount, count)
+	}
+	return nil
 }
 
 // getKeySize returns the size of a DPF key. Per cell, three consecutive projections add two seeds

@@ -40,8 +40,8 @@ func TestEachLimitAtItsBoundary(t *testing.T) {
 		{"cell_count is 2049", ledgerSize{200, 0, 1, 2048, 40, second}, ledgerSize{200, 0, 1, 2049, 40, second}},
 		{"cell_count is 64000", ledgerSize{6000, 0, 2, 256, 160, second}, ledgerSize{6000, 0, 2, 32000, 160, second}},
 		{"attempt count is 257", ledgerSize{200, 0, 2, 512, 321, second / 10}, ledgerSize{200, 0, 2, 512, 322, second / 10}},
-		{"add workers", ledgerSize{60000, 2, 2, 256, 160, second}, ledgerSize{60000, 1, 2, 256, 160, minute}},
-		{"input in bytes of a server", ledgerSize{200, 224, 1, 2048, 40, second}, ledgerSize{200, 225, 1, 2048, 40, second}},
+		{"add workers", ledgerSize{65000, 1, 2, 512, 160, second}, ledgerSize{65000, 0, 2, 512, 160, minute}},
+		{"input in bytes of a server", ledgerSize{200, 224, 1, 2048, 40, second / 2}, ledgerSize{200, 225, 1, 2048, 40, second / 2}},
 	} {
 		t.Run(test.expectedText, func(t *testing.T) {
 			testutil.RequireSuccess(t, test.accepted.buildConfiguration().CheckLimits())

@@ -16,6 +16,7 @@ const (
 	MaxTableCellCount  = 1 << 16 // of all projections together
 	MaxWriteCount      = 32
 	MaxRoundCapacity   = 4096
+	MaxPeakRate        = 100_000
 )
 
 // DefaultWriteCount is the WriteCount of DefaultParameters.
@@ -40,6 +41,10 @@ type Parameters struct {
 	WriteCount      int // per member and round
 	RoundCapacity   int // entries per block
 
+	// PeakRate is the most entries per second that the operators expect from all members together,
+	// or 0 if they have not declared it. See [Configuration.GetReleaseSpan].
+	PeakRate int
+
 	// MinDecoyRosterSize has no effect. The hashes of earlier releases cover it.
 	MinDecoyRosterSize int
 }
@@ -54,11 +59,11 @@ func DefaultParameters() Parameters {
 		ReleaseOffset:      100 * time.Millisecond,
 		ReleaseInterval:    50 * time.Millisecond,
 		WriteCount:         DefaultWriteCount,
-	}.WithRosterSize(6000)
+	}.WithRosterSize(defaultRosterSize)
 }
 
 // WithRosterSize returns p with the default table and capacity for memberCount active
-// members. A small roster gets less, because few members supply all of a round's decoys.
+// members. A small roster gets less, because every block costs its members the whole capacity.
 func (p Parameters) WithRosterSize(memberCount int) Parameters {
 	p.ProjectionCount = 3
 	switch {
@@ -112,9 +117,14 @@ func (p Parameters) Validate() error {
 		checkRange("write_count", p.WriteCount, 1, MaxWriteCount),
 		checkRange("cell_count", p.CellCount, p.WriteCount, MaxTableCellCount/max(p.ProjectionCount, 1)),
 		checkRange("round_capacity", p.RoundCapacity, 1, MaxRoundCapacity),
+		checkRange("peak_rate", p.PeakRate, 0, MaxPeakRate),
 		checkRange("min_decoy_roster_size", p.MinDecoyRosterSize, 0, MaxMemberCount),
 	)
 }
+
+// peakRateFlag, in the first byte of the encoded MinDecoyRosterSize, says that PeakRate follows.
+// Parameters without one thus keep the hashes of earlier releases.
+const peakRateFlag = 0x80
 
 func appendParameters(buffer []byte, p Parameters) []byte {
 	for _, field := range p.listDurations() {
@@ -122,6 +132,10 @@ func appendParameters(buffer []byte, p Parameters) []byte {
 	}
 	for _, field := range p.listCounts() {
 		buffer = binary.BigEndian.AppendUint32(buffer, uint32(*field))
+	}
+	if p.PeakRate != 0 {
+		buffer[len(buffer)-countSize] |= peakRateFlag
+		buffer = binary.BigEndian.AppendUint32(buffer, uint32(p.PeakRate))
 	}
 	return buffer
 }
@@ -132,6 +146,11 @@ func (d *decoder) readParameters() (p Parameters) {
 	}
 	for _, field := range p.listCounts() {
 		*field = int(d.readUint32())
+	}
+	if last := uint32(p.MinDecoyRosterSize); last>>24&peakRateFlag != 0 {
+		if p.MinDecoyRosterSize, p.PeakRate = int(last&^(peakRateFlag<<24)), int(d.readUint32()); p.PeakRate == 0 {
+			d.setError("peak_rate is present and 0, expected it to be absent")
+		}
 	}
 	return p
 }
@@ -147,8 +166,8 @@ func (d *textDuration) UnmarshalText(text []byte) error {
 	return err
 }
 
-// bindJSON returns the JSON form of p, whose fields point into p.
-func (p *Parameters) bindJSON() any {
+// bindJSON returns the JSON form of p, whose fields point into p. A nil peakRate is omitted.
+func (p *Parameters) bindJSON(peakRate *int) any {
 	return &struct {
 		RoundDuration      *textDuration `json:"round_duration"`
 		SendWindow         *textDuration `json:"send_window"`
@@ -159,16 +178,24 @@ func (p *Parameters) bindJSON() any {
 		CellCount          *int          `json:"cell_count"`
 		WriteCount         *int          `json:"write_count"`
 		RoundCapacity      *int          `json:"round_capacity"`
+		PeakRate           *int          `json:"peak_rate,omitempty"`
 		MinDecoyRosterSize *int          `json:"min_decoy_roster_size"`
 	}{
 		(*textDuration)(&p.RoundDuration), (*textDuration)(&p.SendWindow), (*textDuration)(&p.SubmissionDeadline),
 		(*textDuration)(&p.ReleaseOffset), (*textDuration)(&p.ReleaseInterval),
-		&p.ProjectionCount, &p.CellCount, &p.WriteCount, &p.RoundCapacity, &p.MinDecoyRosterSize,
+		&p.ProjectionCount, &p.CellCount, &p.WriteCount, &p.RoundCapacity, peakRate, &p.MinDecoyRosterSize,
 	}
 }
 
 // MarshalJSON implements [json.Marshaler]. Durations are strings such as "250ms".
-func (p Parameters) MarshalJSON() ([]byte, error) { return json.Marshal(p.bindJSON()) }
+func (p Parameters) MarshalJSON() ([]byte, error) {
+	if p.PeakRate == 0 {
+		return json.Marshal(p.bindJSON(nil))
+	}
+	return json.Marshal(p.bindJSON(&p.PeakRate))
+}
 
 // UnmarshalJSON implements [json.Unmarshaler]. Absent fields keep their values.
-func (p *Parameters) UnmarshalJSON(data []byte) error { return decodeObject(data, p.bindJSON()) }
+func (p *Parameters) UnmarshalJSON(data []byte) error {
+	return decodeObject(data, p.bindJSON(&p.PeakRate))
+}

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"os"
 	"strconv"
@@ -13,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"meridian.example/meridian/internal/protocol/sizing"
 	"meridian.example/meridian/internal/tools/bench"
 	"meridian.example/meridian/internal/tools/devnet"
 )
@@ -126,8 +128,18 @@ func (f *benchSetupFlags) resolve(command *cobra.Command) (devnet.Shape, bench.P
 	if !command.Flags().Changed("api-members") {
 		f.plan.APIMemberCount = f.plan.GetDefaultAPIMemberCount(f.shape.GetRosterSize())
 	}
+	if f.plan.Rate >= 0 && f.plan.PortRate >= 0 {
+		f.load = sizing.Load{PeakRate: f.plan.Rate + f.plan.PortRate, MemberRate: f.plan.Rate*computeBusiestShare(f.shape.GetRosterSize()) + f.plan.PortRate}
+	}
 	err := f.scaleDefaults(command)
 	return f.shape, f.plan, err
+}
+
+// computeBusiestShare returns the share of the first of memberCount Zipf 1.0 authors: the reciprocal
+// of the harmonic number, in its asymptotic form.
+func computeBusiestShare(memberCount int) float64 {
+	const eulerGamma = 0.5772
+	return min(1, 1/(math.Log(float64(memberCount)+0.5)+eulerGamma))
 }
 
 // benchOutputFlags select the forms of a report.

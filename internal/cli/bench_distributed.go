@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"meridian.example/meridian/internal/protocol/sizing"
 	"meridian.example/meridian/internal/tools/bench"
 	"meridian.example/meridian/internal/tools/devnet"
 	"meridian.example/meridian/ledger"
@@ -43,7 +44,7 @@ func newBenchPrepareCommand() *cobra.Command {
 		}
 		setup, err := bench.Prepare(directory, shape, servers, plan)
 		if err == nil {
-			fmt.Fprintf(command.OutOrStdout(), "Copy %s to every machine.\n", setup.Directory)
+			fmt.Fprintf(command.OutOrStdout(), "%sCopy %s to every machine.\n", formatSizing(sizing.Summarize(setup.Genesis.Configuration)), setup.Directory)
 		}
 		return err
 	}

@@ -95,7 +95,7 @@ func newChangeProposeCommand() *cobra.Command {
 	flags.BoolVar(&proposal.AdmitsPending, "pending", false, "admit new members as pending, even if rounds could continue without them")
 	flags.StringSliceVar(&proposal.ActivateMembers, "activate", nil, "`NAME` of a pending member to activate (repeatable); needs --admin")
 	activatesConnected := flags.Bool("activate-connected", false, "activate every pending member that is connected; needs --admin")
-	flags.AddFlagSet(bindLedgerParameters(new(ledger.Parameters)))
+	flags.AddFlagSet(bindLedgerFlags(new(ledger.Parameters)))
 	return changeSteps{
 		needsPresence: func() bool { return *activatesConnected || len(proposal.ActivateMembers) > 0 },
 		obtainChange: func(state ceremony.State, _ []string) (*ledger.Change, error) {
@@ -203,6 +203,9 @@ func formatReview(review *ceremony.Review) string {
 	}
 	if len(review.PauseRisks) > 0 {
 		text += "Warning: rounds stop until new or updated nodes are online: " + strings.Join(review.PauseRisks, "; ") + "\n"
+	}
+	if review.OldParameters != review.NewParameters {
+		text += formatSizing(review.Sizing)
 	}
 	for _, need := range review.Needs {
 		text += fmt.Sprintf("With one server lost, each server of group %s needs %.1f Mbit/s and about %.2f cores for members, instead of %.1f and %.2f.\n",

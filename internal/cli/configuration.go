@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"meridian.example/meridian/internal/cli/ceremony"
+	"meridian.example/meridian/internal/protocol/sizing"
 	"meridian.example/meridian/ledger"
 )
 
@@ -87,5 +88,5 @@ func newConfigurationAbsentCommand() *cobra.Command {
 
 func formatConfiguration(c *ledger.Configuration) string {
 	return fmt.Sprintf("Members:\t%d active, of which a round needs %d\nParameters:\t%s\nUpload:\tat most %d KB per member and round\n",
-		c.CountActiveMembers(), c.MinParticipants(), formatLedgerParameters(c.Parameters), c.GetMaxUploadSize()/1000+1)
+		c.CountActiveMembers(), c.MinParticipants(), formatLedgerParameters(c.Parameters), c.GetMaxUploadSize()/1000+1) + formatSizing(sizing.Summarize(c))
 }

@@ -59,7 +59,7 @@ func TestOneMemberIsActiveAtOnceIfRoundsDoNotDependOnIt(parent *testing.T) {
 	t.expectText(t.runCommand("change propose 3.json --add insurer.pub %s", online), "Active members: 6 to 6", "--activate-connected")
 	t.expectFailure("change propose 4.json --revoke member-2,member-3"+online, "needs 3 members and 2 are connected")
 
-	t.proposeAndSign("table.json", "--cell-count 100", online)
+	t.proposeAndSign("table.json", "--cell-count 128", online)
 	t.runCommand("change submit table.json %s", online)
 	if output := t.runCommand("change propose 5.json --add insurer.pub %s", online); strings.Contains(output, "parameters") {
 		t.Errorf("a table that the operators chose was replaced:\n%s", output)

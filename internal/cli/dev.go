@@ -45,7 +45,7 @@ One directory holds the keys of all groups, so this cluster offers no anonymity.
 			}
 			maxDiskSize := maxDiskGigabytes * devnet.Gigabyte
 			if directory != "" && devnet.HasLayout(directory) {
-				err = flags.checkExisting(directory)
+				err = flags.checkExisting(command, directory)
 			} else {
 				err = flags.scaleDefaults(command)
 			}

@@ -9,6 +9,7 @@ import (
 
 	"meridian.example/meridian/internal/cli/ceremony"
 	"meridian.example/meridian/internal/config"
+	"meridian.example/meridian/internal/protocol/sizing"
 	"meridian.example/meridian/ledger"
 )
 
@@ -42,7 +43,7 @@ func newGenesisCreateCommand() *cobra.Command {
 	addRequiredFlag(command, &name, "name", "`NAME` of the ledger")
 	command.Flags().StringVarP(&outputPath, "output", "o", "genesis.json", "`FILE` to create")
 	command.Flags().TimeVar(&startTime, "start-time", time.Time{}, []string{time.RFC3339}, "start of round 1 in RFC 3339 format (default now)")
-	command.Flags().AddFlagSet(bindLedgerParameters(new(ledger.DefaultParameters())))
+	command.Flags().AddFlagSet(bindLedgerFlags(new(ledger.DefaultParameters())))
 	return command
 }
 
@@ -62,6 +63,7 @@ func newGenesisShowCommand() *cobra.Command {
 		listings := ceremony.ListConfiguration(c)
 		return printResult(map[string]any{
 			"ledger_id": genesis.LedgerID(), "name": genesis.Name, "start_time": c.StartTime, "parameters": c.Parameters, "identities": listings,
+			"sizing": sizing.Summarize(c),
 		}, formatGenesis(genesis)+"\n"+formatListings(" ", listings))
 	}
 	return command

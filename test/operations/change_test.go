@@ -130,10 +130,10 @@ func TestMemberAndParameterChanges(t *testing.T) {
 	d.runCommand("change propose unsigned.json --round-capacity 30 %s", d.getAdminFlags("north"))
 	d.expectExitCode(1, "change sign unsigned.json --key retired.key %s", d.getAdminFlags("north"))
 
-	if output := d.expectExitCode(1, "change propose large.json --projection-count 3 --cell-count 256 --round-capacity 120 %s", d.getAdminFlags("north")); !strings.Contains(output, "lower round_capacity") {
-		t.Errorf("a table beyond the limits printed %q, expected a remedy", output)
+	if output := d.expectExitCode(1, "change propose large.json --projection-count 3 --cell-count 1024 --round-capacity 120 %s", d.getAdminFlags("north")); !strings.Contains(output, "projection_count * cell_count is 3072") {
+		t.Errorf("a table beyond the limits printed %q, expected the limit", output)
 	}
-	d.applyChange("--projection-count 3 --cell-count 48 --round-capacity 40")
+	d.applyChange("--projection-count 3 --cell-count 64 --round-capacity 40")
 	d.applyChange("--projection-count 2 --cell-count 64 --write-count 2 --round-capacity 20")
 	d.applyChange(fmt.Sprint("--round-duration ", 2*roundDuration))
 	d.applyChange(fmt.Sprint("--round-duration ", roundDuration*4/5))

@@ -81,7 +81,7 @@ func TestDiskLoss(t *testing.T) {
 	for _, name := range restored {
 		d.runCommand("store backup --genesis genesis.json %[1]s/data %[1]s/backup", name)
 	}
-	d.applyChange("--cell-count 96 --round-capacity 60")
+	d.applyChange("--cell-count 128 --round-capacity 60")
 	d.saveEntry(observerName, "after the backup", "carrier")
 	d.destroyDisks(restored...)
 	for _, name := range restored {

@@ -1,6 +1,7 @@
 package ceremony
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -46,7 +47,7 @@ func CreateGenesis(name string, startTime time.Time, overrideParameters Paramete
 	if err := genesis.Validate(); err != nil {
 		return nil, err
 	}
-	return genesis, c.CheckLimits()
+	return genesis, cmp.Or(c.CheckLimits(), parameters.CheckNewCellCount())
 }
 
 func listNames(identities []Identity) (names []string) {

@@ -49,17 +49,20 @@ func (p *Proposal) BuildChange(state State) (*ledger.Change, error) {
 	if err == nil && isDefaultTable(parameters, base.CountActiveMembers()) {
 		parameters, err = p.OverrideParameters(base.Parameters.WithRosterSize(activeCount))
 	}
+	if err == nil && parameters.CellCount != base.Parameters.CellCount {
+		err = parameters.CheckNewCellCount()
+	}
 	if parameters != base.Parameters {
 		change.Parameters = &parameters
 	}
 	return change, err
 }
 
-// isDefaultTable also recognizes the defaults of earlier releases.
+// isDefaultTable also recognizes the defaults of earlier releases. A table for a declared load is none.
 func isDefaultTable(p ledger.Parameters, memberCount int) bool {
 	table, preferred := [3]int{p.ProjectionCount, p.CellCount, p.RoundCapacity}, p.WithRosterSize(memberCount)
 	isLargeRoster := preferred.RoundCapacity == ledger.DefaultParameters().RoundCapacity
-	return p == preferred || table == [3]int{2, 181, 80} || isLargeRoster && (table == [3]int{3, 128, 160} || table == [3]int{3, 128, 170})
+	return p.PeakRate == 0 && (p == preferred || table == [3]int{2, 181, 80} || isLargeRoster && (table == [3]int{3, 128, 160} || table == [3]int{3, 128, 170}))
 }
 
 func findPendingMembers(c *ledger.Configuration, names []string) (indices []uint32, err error) {

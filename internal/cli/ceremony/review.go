@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"meridian.example/meridian/internal/config"
+	"meridian.example/meridian/internal/protocol/sizing"
 	"meridian.example/meridian/ledger"
 )
 
@@ -81,6 +82,8 @@ type Review struct {
 	// Needs are those that the change alters, and CapacityRisks say where it leaves too little reserve.
 	Needs         []GroupNeed `json:"needs"`
 	CapacityRisks []string    `json:"capacity_risks"`
+	// Sizing is that of the configuration after the change.
+	Sizing sizing.Summary `json:"sizing"`
 	// MissingSignatures names the groups whose operators have not signed.
 	MissingSignatures []string `json:"missing_signatures"`
 }
@@ -95,7 +98,7 @@ func ReviewChange(state State, loads Loads, change *ledger.Change) (*Review, err
 	review := &Review{
 		Effect: describeChange(base, next, change), PauseRisks: listPauseRisks(state, next),
 		IsPresenceKnown: state.Presence != nil, MissingSignatures: []string{},
-		Needs: listChangedNeeds(base, next), CapacityRisks: listCapacityRisks(loads, base, next),
+		Needs: listChangedNeeds(base, next), CapacityRisks: listCapacityRisks(loads, base, next), Sizing: sizing.Summarize(next),
 	}
 	if len(review.Removed)+len(review.Added)+len(review.Activated)+len(review.Orders) == 0 && base.Parameters == next.Parameters {
 		return nil, errors.New("change has no effect")

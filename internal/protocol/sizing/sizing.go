@@ -1,15 +1,5 @@
-// Package sizing derives a ledger's round and table from the load that its operators declare.
-// No node uses it yet; see journal/protocol-4.md.
-//
-// With joint decoys, a table shows the number of real attempts only by overflowing. It must
-// therefore hold the honest count L, four standard deviations of it, and the claims of four
-// colluding members with W writes each:
-//
-//	L + 4 sqrt(L) + 4 W <= K
-//
-// With a arrivals per round, a table carries up to s rounds of them. L is the larger of two cases.
-// After a pause, all members drain a backlog, and three lists get one write each: s a + 3. After an
-// exclusion, half of the members do, and three lists of the others get W writes: (s + 1) a / 2 + 3 W.
+// Package sizing derives a ledger's round and table from the load that its operators declare, and the
+// servers that they need. [ledger.Configuration.GetReleaseSpan] has the margin that a table must leave.
 package sizing
 
 import (
@@ -18,100 +8,119 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/crypto/cell"
+	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/protocol/capacity"
+	"meridian.example/meridian/ledger"
 )
 
 const (
 	// MaxAttemptCount is the largest K that Derive returns.
 	MaxAttemptCount = 640
-	// MaxWriteCount is the largest W that Derive returns.
-	MaxWriteCount = 32
-	// ColluderCount is the least number of colluding members that a derived table tolerates.
-	ColluderCount = 4
+	// Above preferredAttemptCount, Derive shortens the round if it can: a worker's link takes a time
+	// in proportion to K to pass a block to its members, and every entry waits for that.
+	preferredAttemptCount = 320
 
-	listCount      = 3
-	deviationCount = 4
-	// ownDecoyCount is the mean number of entries per round that members send to blur the count.
-	ownDecoyCount = 2.5
 	// writeHeadroom is W over the busiest member's arrivals per round.
 	writeHeadroom = 1.6
-	// s is a multiple of 1/speedupDivisor, and at least 1.7.
-	speedupDivisor, minSpeedupSteps = 20, 34
+	// These are release spans in percent of a round. At the target, a backlog drains as fast as it arose.
+	minSpeedupPercent, targetSpeedupPercent = 170, 200
 	// A control byte of the DPF holds eight writes.
-	writeStep, attemptStep = 8, 32
+	writeStep, attemptStep = 8, 8
 
 	projectionCount = 3
 	// Peeling loses about 0.01% at 5 attempts in 12 cells, and 3% if garbage fills a quarter of them.
-	minCellsPerAttempt, minCellsPerWrite = 12.0 / 5, 4 * ColluderCount
+	minCellsPerAttempt, minCellsPerWrite = 12.0 / 5, 4 * ledger.ColluderCount
+
+	// Derive shortens a round in steps of 1/roundDivisor.
+	roundDivisor = 4
+
+	// referenceLinkRate is 1 Gbit/s, in bytes per second.
+	referenceLinkRate = 125e6
 )
 
-// roundDurations are in order of preference: every member's work per round is the same whatever
-// it carries, so the longest round costs least per second.
-var roundDurations = [...]time.Duration{time.Second, 750 * time.Millisecond, 500 * time.Millisecond, 250 * time.Millisecond}
-
-// Load is in entries per second.
+// Load is what operators declare.
 type Load struct {
-	// PeakRate is that of all members together, and MemberRate that of the busiest.
+	// PeakRate is in entries per second from all members together, and MemberRate from the busiest.
 	PeakRate, MemberRate float64
+	// IsRoundFixed forbids Derive to shorten the round.
+	IsRoundFixed bool
 }
 
-// Size holds the parameters that follow from a Load.
-type Size struct {
-	RoundDuration time.Duration
-	// AttemptCount is K, and WriteCount is W.
-	AttemptCount, WriteCount int
-	Geometry                 cell.Geometry
-	// ReleaseSpan is s rounds: the most submission time whose entries one table may carry.
-	ReleaseSpan time.Duration
-}
-
-// Derive returns the longest round and the smallest table for load, and the largest s that fits.
-func Derive(load Load) (Size, error) {
-	if !(load.MemberRate > 0 && load.MemberRate <= load.PeakRate) {
-		return Size{}, fmt.Errorf("sizing: MemberRate is %g, expected more than 0 and at most PeakRate %g", load.MemberRate, load.PeakRate)
+// Derive returns base with the smallest table for load. It shortens the round only for a large
+// table, because a member's work per round is the same whatever the round carries.
+func Derive(load Load, base ledger.Parameters) (ledger.Parameters, error) {
+	if !(load.MemberRate > 0 && load.MemberRate <= load.PeakRate && load.PeakRate <= ledger.MaxPeakRate) {
+		return base, fmt.Errorf("the member rate is %g and the peak rate %g, expected 0 < member rate <= peak rate <= %d", load.MemberRate, load.PeakRate, ledger.MaxPeakRate)
 	}
-	for _, duration := range roundDurations {
-		if size, fits := deriveTable(load, duration); fits {
-			return size, nil
+	base.PeakRate, base.ProjectionCount = int(math.Ceil(load.PeakRate)), projectionCount
+	for steps := time.Duration(roundDivisor); ; steps-- {
+		p := base.WithRoundDuration(base.RoundDuration * steps / roundDivisor)
+		isLast, maxAttemptCount := steps == 1 || load.IsRoundFixed, preferredAttemptCount
+		if isLast {
+			maxAttemptCount = MaxAttemptCount
+		}
+		if sized, fits := deriveTable(p, load.MemberRate, maxAttemptCount); fits {
+			return sized, nil
+		}
+		if isLast {
+			return base, fmt.Errorf("a peak rate of %g with a member rate of %g needs more than %d attempts or %d writes in a round of %s",
+				load.PeakRate, load.MemberRate, MaxAttemptCount, ledger.MaxWriteCount, p.RoundDuration)
 		}
 	}
-	return Size{}, fmt.Errorf("sizing: PeakRate %g with MemberRate %g needs more than %d attempts or %d writes in a round of %s",
-		load.PeakRate, load.MemberRate, MaxAttemptCount, MaxWriteCount, roundDurations[len(roundDurations)-1])
 }
 
-func deriveTable(load Load, duration time.Duration) (size Size, fits bool) {
-	writeCount := writeStep * math.Ceil(writeHeadroom*load.MemberRate*duration.Seconds()/writeStep)
-	countAttempts := func(speedupSteps int) float64 {
-		return computeHonestBound(load, duration, float64(speedupSteps)/speedupDivisor, writeCount) + ColluderCount*writeCount
+// deriveTable takes the fewest cells with which s reaches minSpeedupPercent, and then the fewest
+// attempts with which it reaches targetSpeedupPercent, as far as those cells hold them.
+func deriveTable(p ledger.Parameters, memberRate float64, maxAttemptCount int) (sized ledger.Parameters, fits bool) {
+	p.WriteCount = writeStep * int(math.Ceil(writeHeadroom*memberRate*p.RoundDuration.Seconds()/writeStep))
+	hasMargin := func(speedupPercent time.Duration) bool {
+		return p.CountToleratedColluders(p.RoundDuration*speedupPercent/100) >= ledger.ColluderCount
 	}
-	attemptCount := attemptStep * math.Ceil(countAttempts(minSpeedupSteps)/attemptStep)
-	if writeCount > MaxWriteCount || attemptCount > MaxAttemptCount {
-		return Size{}, false
+	for attemptCount := attemptStep; p.WriteCount <= ledger.MaxWriteCount && attemptCount <= maxAttemptCount; attemptCount += attemptStep {
+		p.RoundCapacity, p.CellCount = attemptCount*5/4, cell.MinCellCount
+		for float64(p.CellCount) < max(float64(attemptCount)*minCellsPerAttempt/projectionCount, float64(p.WriteCount*minCellsPerWrite)) {
+			p.CellCount *= 2
+		}
+		if fits && p.CellCount > sized.CellCount {
+			break
+		}
+		if sized, fits = p, hasMargin(minSpeedupPercent); hasMargin(targetSpeedupPercent) {
+			break
+		}
 	}
-	speedupSteps := minSpeedupSteps
-	for countAttempts(speedupSteps+1) <= attemptCount {
-		speedupSteps++
-	}
-	cellCount := cell.MinCellCount
-	for float64(cellCount) < max(attemptCount*minCellsPerAttempt/projectionCount, writeCount*minCellsPerWrite) {
-		cellCount *= 2
-	}
-	return Size{
-		RoundDuration: duration, AttemptCount: int(attemptCount), WriteCount: int(writeCount),
-		Geometry:    cell.Geometry{ProjectionCount: projectionCount, CellCount: cellCount},
-		ReleaseSpan: duration * time.Duration(speedupSteps) / speedupDivisor,
-	}, true
+	return sized, fits
 }
 
-// computeHonestBound returns L + 4 sqrt(L).
-func computeHonestBound(load Load, duration time.Duration, speedup, writeCount float64) float64 {
-	arrivalCount := load.PeakRate*duration.Seconds() + ownDecoyCount
-	honestCount := max(speedup*arrivalCount+listCount, (speedup+1)*arrivalCount/2+listCount*writeCount)
-	return honestCount + deviationCount*math.Sqrt(honestCount)
+// GetMemberRate returns the highest Load.MemberRate that the write count of p is sized for.
+func GetMemberRate(p ledger.Parameters) float64 {
+	return math.Floor(100*float64(p.WriteCount)/writeHeadroom/p.RoundDuration.Seconds()) / 100
 }
 
-// CountToleratedColluders returns how many members can claim all their writes at load without
-// making an overflow likely. More can learn about the count, and raise the overflow alarm.
-func (s Size) CountToleratedColluders(load Load) int {
-	bound := computeHonestBound(load, s.RoundDuration, float64(s.ReleaseSpan)/float64(s.RoundDuration), float64(s.WriteCount))
-	return int(max(0, float64(s.AttemptCount)-bound)) / s.WriteCount
+// Summary is what a configuration carries and needs.
+type Summary struct {
+	// PeakRate is 0 if it is not declared. ToleratedColluderCount is then 0 too.
+	PeakRate               int     `json:"peak_rate"`
+	MemberRate             float64 `json:"member_rate"`
+	ReleaseSpanSeconds     float64 `json:"release_span_seconds"`
+	ToleratedColluderCount int     `json:"tolerated_colluder_count"`
+	// WorkerCount is the fewest stand-alone workers per group whose links of 1 Gbit/s
+	// stay within capacity.MaxUse after the loss of one server.
+	WorkerCount int `json:"worker_count"`
+}
+
+// Summarize returns the Summary of c.
+func Summarize(c *ledger.Configuration) Summary {
+	p, span := c.Parameters, c.GetReleaseSpan()
+	s := Summary{PeakRate: p.PeakRate, MemberRate: GetMemberRate(p), ReleaseSpanSeconds: span.Seconds()}
+	if p.PeakRate > 0 {
+		s.MemberRate, s.ToleratedColluderCount = min(s.MemberRate, float64(p.PeakRate)), p.CountToleratedColluders(span)
+	}
+	serverCount := 1 + int(math.Ceil(capacity.GetNeed(c, float64(c.CountActiveMembers())).LinkRate/(capacity.MaxUse*referenceLinkRate)))
+	for _, group := range c.Groups {
+		for group.Workers = nil; protocol.CountPreferredServers(&group) < serverCount; {
+			group.Workers = append(group.Workers, ledger.Server{})
+		}
+		s.WorkerCount = max(s.WorkerCount, len(group.Workers))
+	}
+	return s
 }

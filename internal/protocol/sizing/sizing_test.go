@@ -1,62 +1,80 @@
 package sizing
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"testing"
 	"time"
 
-	"meridian.example/meridian/internal/crypto/cell"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/testutil"
+	"meridian.example/meridian/ledger"
 )
 
-func TestReferenceLoads(t *testing.T) {
-	compact := must.Get(Derive(Load{40, 4.3}))
-	testutil.RequireEqual(t, "size", compact, Size{time.Second, 160, 8, cell.Geometry{ProjectionCount: 3, CellCount: 128}, 2 * time.Second})
-	testutil.RequireEqual(t, "size", must.Get(Derive(Load{200, 20})), Size{time.Second, 576, 32, cell.Geometry{ProjectionCount: 3, CellCount: 512}, 1700 * time.Millisecond})
-	testutil.RequireEqual(t, "colluders at twice the declared peak", compact.CountToleratedColluders(Load{80, 4.3}), 0)
+// deriveConfiguration returns a configuration with the workers that Summarize asks for.
+func deriveConfiguration(load Load, memberCount int) *ledger.Configuration {
+	c := &ledger.Configuration{Parameters: must.Get(Derive(load, ledger.DefaultParameters())), Members: make([]ledger.Member, memberCount)}
+	for index := range c.Groups {
+		c.Groups[index].Replicas = make([]ledger.Server, ledger.MinReplicaCount)
+	}
+	workerCount := Summarize(c).WorkerCount
+	for index := range c.Groups {
+		c.Groups[index].Workers = make([]ledger.Server, workerCount)
+	}
+	return c
+}
+
+func TestDefaultParametersAreThoseOfTheCompactLoad(t *testing.T) {
+	declared, undeclared := deriveConfiguration(Load{PeakRate: 40, MemberRate: 4.3}, 6000), deriveConfiguration(Load{PeakRate: 40, MemberRate: 4.3}, 6000)
+	undeclared.Parameters.PeakRate = 0
+	testutil.RequireEqual(t, "parameters", undeclared.Parameters, ledger.DefaultParameters())
+	testutil.RequireEqual(t, "release span", undeclared.GetReleaseSpan(), declared.GetReleaseSpan())
 }
 
 func TestEveryDerivedSizeMeetsItsBounds(t *testing.T) {
 	for peakRate := 0.01; peakRate < 900; peakRate *= 1.1 {
 		for memberRate := min(peakRate, 80); memberRate > peakRate/100; memberRate /= 1.3 {
-			load := Load{peakRate, memberRate}
-			size, err := Derive(load)
-			testutil.RequireSuccess(t, err)
-			longer := size
-			longer.ReleaseSpan += size.RoundDuration / speedupDivisor
+			load := Load{PeakRate: peakRate, MemberRate: memberRate}
+			c := deriveConfiguration(load, 1000)
+			p, span := c.Parameters, c.GetReleaseSpan()
+			testutil.RequireSuccess(t, errors.Join(p.Validate(), c.CheckLimits(), p.CheckNewCellCount()))
 			switch {
-			case size.Geometry.Validate() != nil || size.AttemptCount > MaxAttemptCount || size.WriteCount > MaxWriteCount:
-				t.Fatalf("%+v: %+v is out of range", load, size)
-			case size.CountToleratedColluders(load) < ColluderCount || longer.CountToleratedColluders(load) >= ColluderCount:
-				t.Fatalf("%+v: %+v does not have the longest span that tolerates %d colluders", load, size, ColluderCount)
-			case float64(size.WriteCount) < 1.5*memberRate*size.RoundDuration.Seconds() || 10*size.ReleaseSpan < 17*size.RoundDuration:
-				t.Fatalf("%+v: %+v drains a backlog too slowly", load, size)
-			case 12*size.AttemptCount > 5*size.Geometry.ProjectionCount*size.Geometry.CellCount:
-				t.Fatalf("%+v: %+v has too few cells", load, size)
+			case p.CountToleratedColluders(span) < ledger.ColluderCount || p.CountToleratedColluders(span+p.RoundDuration/20) >= ledger.ColluderCount:
+				t.Fatalf("%+v: %s is not the longest span with which %+v tolerates %d colluders", load, span, p, ledger.ColluderCount)
+			case GetMemberRate(p) < memberRate-0.01 || 10*span < 17*p.RoundDuration:
+				t.Fatalf("%+v: %+v drains a backlog too slowly", load, p)
+			case 12*p.GetAttemptCount() > 5*p.ProjectionCount*p.GetTableCellCount():
+				t.Fatalf("%+v: %+v has too few cells", load, p)
 			}
 		}
 	}
 }
 
 func TestInvalidLoadsAreRefused(t *testing.T) {
-	for _, load := range []Load{{}, {1, 2}, {-1, -2}, {math.NaN(), 1}, {1, math.NaN()}} {
-		_, err := Derive(load)
-		testutil.RequireErrorContains(t, err, "expected more than 0")
-	}
-	for _, load := range []Load{{2000, 1}, {100, 81}, {math.Inf(1), 1}, {math.Inf(1), math.Inf(1)}} {
-		_, err := Derive(load)
-		testutil.RequireErrorContains(t, err, "needs more than 640 attempts or 32 writes")
+	for expectedText, loads := range map[string][]Load{
+		"expected 0 < member rate":                  {{}, {1, 2, false}, {-1, -2, false}, {math.NaN(), 1, false}, {1, math.NaN(), false}, {math.Inf(1), 1, false}},
+		"640 attempts or 32 writes in a round of 2": {{2000, 1, false}, {100, 81, false}},
+		"in a round of 1s":                          {{400, 40, true}},
+	} {
+		for _, load := range loads {
+			_, err := Derive(load, ledger.DefaultParameters())
+			testutil.RequireErrorContains(t, err, expectedText)
+		}
 	}
 }
 
 func TestVectors(t *testing.T) {
-	text := []byte("peak_rate member_rate round_ms attempt_count write_count projection_count cell_count release_span_ms\n")
-	for _, load := range []Load{{1, 0.5}, {10, 2}, {40, 4.3}, {40, 10}, {100, 10}, {200, 20}, {300, 30}, {400, 40}, {900, 80}} {
-		size := must.Get(Derive(load))
-		text = fmt.Appendln(text, load.PeakRate, load.MemberRate, size.RoundDuration.Milliseconds(), size.AttemptCount, size.WriteCount,
-			size.Geometry.ProjectionCount, size.Geometry.CellCount, size.ReleaseSpan.Seconds()*1000)
+	text := []byte("member_count peak_rate member_rate round_ms attempt_count write_count projection_count cell_count release_span_ms worker_count\n")
+	for _, row := range []struct {
+		memberCount          int
+		peakRate, memberRate float64
+	}{{12, 1, 0.5}, {1000, 10, 2}, {6000, 40, 4.3}, {6000, 40, 10}, {6000, 100, 10}, {10000, 200, 20}, {10000, 300, 30}, {30000, 400, 40}, {10000, 900, 80}} {
+		c := deriveConfiguration(Load{PeakRate: row.peakRate, MemberRate: row.memberRate}, row.memberCount)
+		p := c.Parameters
+		testutil.RequireSuccess(t, c.CheckLimits())
+		text = fmt.Appendln(text, row.memberCount, row.peakRate, row.memberRate, p.RoundDuration.Milliseconds(), p.GetAttemptCount(), p.WriteCount,
+			p.ProjectionCount, p.CellCount, float64(c.GetReleaseSpan())/float64(time.Millisecond), len(c.Groups[0].Workers))
 	}
 	testutil.CheckGoldenFile(t, "testdata/vectors.txt", text)
 }

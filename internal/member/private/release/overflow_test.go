@@ -9,6 +9,7 @@ import (
 
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/protocol/sizing"
+	"meridian.example/meridian/ledger"
 )
 
 // The model has Zipf authors in two halves. The members of a half have the same outcomes, and so
@@ -103,7 +104,7 @@ func generateArrivals(load modelLoad, random *rand.Rand) (entries []modelEntry) 
 // runModel has members that learn an outcome lag rounds late. While a table is damaged, admission
 // control allows one write, as it does from the round after the outcome is known.
 func runModel(load modelLoad, attack strategy, lag int, seed uint64) (result modelResult) {
-	size, random := must.Get(sizing.Derive(load.Load)), rand.New(rand.NewPCG(seed, 0))
+	size, random := must.Get(sizing.Derive(load.Load, ledger.DefaultParameters())), rand.New(rand.NewPCG(seed, 0))
 	rules, queue, allowance := [halfCount]*Rule{newIdleRule(), newIdleRule()}, generateArrivals(load, random), float64(size.WriteCount)
 	getAction := func(round, half int) (bool, tableState) {
 		if round < attackSecond {
@@ -116,7 +117,7 @@ func runModel(load modelLoad, attack strategy, lag int, seed uint64) (result mod
 		if isUsed, _ := getAction(round, 0); isUsed {
 			attemptCount, writeCounts := 0, map[int]int{}
 			for _, r := range rules {
-				r.StartRound(uint64(round), getTime(float64(round)), Limits{size.RoundDuration, size.ReleaseSpan, int(allowance) < size.WriteCount})
+				r.StartRound(uint64(round), getTime(float64(round)), Limits{size.RoundDuration, (&ledger.Configuration{Parameters: size}).GetReleaseSpan(), int(allowance) < size.WriteCount})
 			}
 			for index := range arrived {
 				if e := &arrived[index]; e.round == 0 && writeCounts[e.author] < int(allowance) && rules[e.author%halfCount].IsReleased(e.submissionTime) {
@@ -124,9 +125,9 @@ func runModel(load modelLoad, attack strategy, lag int, seed uint64) (result mod
 					writeCounts[e.author]++
 				}
 			}
-			attemptCount += listCount*rules[1].LimitListWrites(int(allowance)) + sizing.ColluderCount*int(allowance)
+			attemptCount += listCount*rules[1].LimitListWrites(int(allowance)) + ledger.ColluderCount*int(allowance)
 			result.tableCount, result.maxCount = result.tableCount+1, max(result.maxCount, attemptCount)
-			if attemptCount > size.AttemptCount {
+			if attemptCount > size.GetAttemptCount() {
 				result.overflowCount++
 			}
 		}
