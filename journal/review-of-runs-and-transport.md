@@ -11,7 +11,7 @@ All were open at c4dc2e4.
 
 | Finding | Scenario | Smallest fix |
 | --- | --- | --- |
-| **An attacker on the path learns an entry's payload length** | [`DecryptEntry`](../internal/crypto/envelope/entry.go) ignores the padding. The attacker flips a byte of a [public frame](public-frames.md#content-outside-tls) and repairs the checksum. The member accepts the block if that byte is padding, and otherwise visibly leaves its worker. Against `DecryptEntries`, a binary search found the lengths 1, 137, 1,000 and 1,024 in 10 or 11 probes. Each probe needs one member's connection. Sealed entries and decoys have the full length, so this concerns public entries | Refuse padding that is not zero, as replicas do. The same probe then still shows which attempts a block drops |
+| **An attacker on the path learns an entry's payload length** | `DecryptEntry` ignores the padding. The attacker flips a byte of a [public frame](public-frames.md#content-outside-tls) and repairs the checksum. The member accepts the block if that byte is padding, and otherwise visibly leaves its worker. Against `DecryptEntries`, a binary search found the lengths 1, 137, 1,000 and 1,024 in 10 or 11 probes. Each probe needs one member's connection. Sealed entries and decoys have the full length, so this concerns public entries | Refuse padding that is not zero, as replicas do. The same probe then still shows which attempts a block drops |
 | **A replica of another branch overwrites a shared archive** | [`ensureObject`](../internal/storage/cold/keeper.go) replaces an object that contradicts the replica's window, even if its certificates are valid. After a fork, a replica on the losing branch can thus replace blocks that its group has pruned. Once they are below the window, a read accepts the wrong blocks, and only a check of the whole chain notices. The other groups' archives keep their copies | Give "certified, but with another hash" its own error, and then raise the alarm instead of writing |
 | **A checkpoint at the tip keeps a new replica from voting** | [`applyResponse`](../internal/server/chain.go) accepts a checkpoint of any depth, and the replica needs 256 blocks after it. If a faulty peer sends its tip, and the group needs this replica for a quorum, those blocks never come. An honest peer sends a depth of 320, and a dishonest server can already stop the ledger | Fetch the 256 blocks below the tip when the store lacks them |
 

@@ -3,9 +3,11 @@ package protocol
 import (
 	"encoding/binary"
 	"fmt"
+	"time"
 
 	"meridian.example/meridian/internal/crypto/attempt"
 	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/ledger"
 )
 
 const (
@@ -16,6 +18,17 @@ const (
 	// MemberKeysSize is the size of an encoded MemberKeys.
 	MemberKeysSize = 16 + MemberKeyCount*(len(attempt.PublicKey{})+len(KeysHint{}))
 )
+
+// GetMaxSendLead returns the most by which a member opens its send window before a round's start. It
+// is below the three quarters of a round by which a worker takes a late part ahead.
+func GetMaxSendLead(parameters ledger.Parameters) time.Duration {
+	return parameters.RoundDuration * 70 / 100
+}
+
+// GetKeyMargin returns how long before the take a member fixes the round's keys. Otherwise a group could
+// change its key too late for the writer. The member's share would then be accepted and empty, which
+// mutes it unseen. With the earlier key, the member is told of a miss.
+func GetKeyMargin(parameters ledger.Parameters) time.Duration { return parameters.RoundDuration / 8 }
 
 // KeyAnnouncement has the session keys under which a replica would aggregate consecutive rounds. Every
 // replica sends it to all replicas and to its own workers, so that a change of aggregator needs no new key.

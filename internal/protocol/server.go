@@ -55,7 +55,7 @@ type ServerStatus struct {
 	// Ejected has the servers of its own group that the sender, a replica, votes to eject, and those
 	// that the other groups have ejected.
 	Ejected ServerSet
-	// HasResigned is true while the sender, a replica, does not reach the aggregator of a lower group.
+	// HasResigned is true while the sender, a replica, is stopping or does not reach the aggregator of a lower group.
 	HasResigned bool
 	// Nomination is the vote of the sender, a replica, for the aggregator of its group.
 	Nomination Nomination

@@ -263,8 +263,8 @@ var (
 	errMissingGroupKey = errors.New("key_files lacks the group's current encryption key: add it and restart this replica")
 )
 
-// BeginStop makes the server tell its peers, at the next report deadline, that it
-// is no longer ready. From then on, closing it voids no round. It never blocks.
+// BeginStop makes the server hand over the aggregator's role, and tell its peers at the next report
+// deadline that it is no longer ready. From then on, closing it voids no round. It never blocks.
 func (s *Server) BeginStop() { s.isStopping.Store(true) }
 
 // Close stops the server from using its storage for writes and erases its shares.

@@ -41,7 +41,7 @@ type supervision struct {
 	overdueRound uint64
 	// endedRound is the latest used round whose time has ended.
 	endedRound uint64
-	// hasEndedLastRound is true from the first report deadline after BeginStop.
+	// hasEndedLastRound is true from the first report deadline after BeginStop that leaves the server no round to aggregate.
 	hasEndedLastRound bool
 	// diagnoses are the unexpired overdue rounds without a block, in order.
 	diagnoses []diagnosis
@@ -56,6 +56,9 @@ type supervision struct {
 // supervise runs the checks that are due once per heartbeat and once per round.
 func (s *Server) supervise() error {
 	now := s.options.Host.Now()
+	if s.isStopping.Load() {
+		s.elector.BeginStop()
+	}
 	if now >= s.supervision.nextHeartbeatTime {
 		s.supervision.nextHeartbeatTime = now + liveness.HeartbeatInterval
 		s.fetcher.Poll(s.tip.Configuration, s.buildBlockRequest(now))
@@ -246,7 +249,7 @@ func (s *Server) endRound(round uint64) error {
 	if offset := s.clock.GetWallOffset(); offset.Abs() > maxClockSkew {
 		s.recorder.RaiseAlarm(telemetry.AlarmClockSkew, group, fmt.Sprintf("ledger time minus this machine's clock is %v: check its time synchronization", offset.Round(time.Millisecond)))
 	}
-	if s.isStopping.Load() {
+	if s.elector.CanStopBefore(round + 1) {
 		s.supervision.hasEndedLastRound, s.supervision.nextHeartbeatTime = true, 0
 	}
 	s.inbound.closeUnauthorized(s.tip.Configuration)
@@ -260,7 +263,10 @@ func (s *Server) endRound(round uint64) error {
 	if usedRound := s.worker.GetSchedule().FindPreviousRound(round + 1); s.worker.IsRoundUsed(round+1) && usedRound != s.supervision.endedRound {
 		s.supervision.endedRound = usedRound
 		s.recordVoidRounds(usedRound)
-		s.elector.EndRound(usedRound, s.lacksMembers())
+		if s.elector.EndRound(usedRound, s.lacksMembers()); s.elector.HasNewDistrust() {
+			// The nomination takes a second heartbeat, which must precede the members' next key deadline.
+			s.supervision.nextHeartbeatTime = 0
+		}
 	}
 	damagedCount, err := s.repairer.ScanBlocks(scanBlocksPerRound)
 	if damagedCount > 0 {

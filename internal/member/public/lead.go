@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/ledger"
 )
 
@@ -53,12 +54,7 @@ func (h *submissionHistory) estimatePath(parameters ledger.Parameters) pathEstim
 	}
 	// No worker closes a round within ReleaseInterval of its send window.
 	lead := min(usualDelay, maxLeadFactor*delays[0]) - parameters.ReleaseInterval
-	return pathEstimate{lead: max(0, min(lead, getMaxLead(parameters))), isLong: isLong, hasLoss: isLong && maxDelay >= 3*delays[0], hasQueue: hasQueue}
-}
-
-// getMaxLead is below the three quarters of a round by which a worker takes a late part ahead.
-func getMaxLead(parameters ledger.Parameters) time.Duration {
-	return parameters.RoundDuration * 70 / 100
+	return pathEstimate{lead: max(0, min(lead, protocol.GetMaxSendLead(parameters))), isLong: isLong, hasLoss: isLong && maxDelay >= 3*delays[0], hasQueue: hasQueue}
 }
 
 func (l *links) estimatePath(parameters ledger.Parameters) pathEstimate {

@@ -58,8 +58,9 @@ func (l *links) weighMiss(round uint64, headers *headerHistory) (weight int, isK
 	sent := &l.history.submissions[index]
 	hasBlock, isNormal := headers.checkParticipation(round)
 	switch {
-	case sent.outcome&protocol.OutcomeAccepted != 0:
-		// The groups contradict each other.
+	case sent.outcome&protocol.OutcomeAccepted != 0 && sent.tardyGroups == 0:
+		// The groups contradict each other. A worker that blames itself may only repeat the verdict of
+		// an aggregator that voids the round, to drive the member back to its own worker.
 		return penaltyWeight, true
 	case round > headers.latest[0].round:
 		return 0, false

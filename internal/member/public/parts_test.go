@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/ledger"
 )
 
@@ -28,7 +29,7 @@ func TestLatePartFollowsEarlyPartUnlessWorkerFails(t *testing.T) {
 // The lead moves only when early parts are prepared, which must therefore precede the late parts.
 func TestEarlyPartsPrecedeShrinkingLead(t *testing.T) {
 	parameters := ledger.DefaultParameters()
-	lead := getMaxLead(parameters)
+	lead := protocol.GetMaxSendLead(parameters)
 	for position := range uint64(1000) {
 		if offsets := computeSendOffsets(parameters, 1, pathEstimate{}, lead, 0, position<<32); offsets.earlyLead <= lead+parameters.SendWindow {
 			t.Fatalf("position %d has earlyLead %v, expected over a send window more than the lead of %v", position, offsets.earlyLead, lead)

@@ -10,11 +10,6 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-// keyMarginDivisor gives the part of a round before the take in which its keys no longer change.
-// Otherwise a group could change its key too late for the writer. The member's share would then be
-// accepted and empty, which mutes it unseen. With the earlier key, the member is told of a miss.
-const keyMarginDivisor = 8
-
 // roundKeys are the three groups' session keys for one round. A missing one is zero.
 type roundKeys struct {
 	round attempt.Round
@@ -99,7 +94,7 @@ func (n *Node) selectWriterKeys(tip ledger.Tip, number uint64) [ledger.GroupCoun
 		return [ledger.GroupCount]attempt.PublicKey{}
 	}
 	configuration := tip.Configuration
-	margin := n.sender.getLead() + getPrepareLead(configuration) + configuration.Parameters.RoundDuration/keyMarginDivisor
+	margin := n.sender.getLead() + getPrepareLead(configuration) + protocol.GetKeyMargin(configuration.Parameters)
 	return n.links.keys.selectKeys(tip, number, configuration.RoundAt(n.clock.Now().Add(margin)) >= number).keys
 }
 

@@ -3,6 +3,7 @@ package public
 import (
 	"time"
 
+	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/ledger"
 )
 
@@ -27,7 +28,7 @@ func computeSendOffsets(parameters ledger.Parameters, distance uint64, path path
 		// previous late part it has the most time, and reveals the loss of that one's last segment to TCP.
 		return sendOffsets{
 			earlyLead: previousLead + interval - parameters.SendWindow - duration/14,
-			lateLead:  min(path.lead+lateSpread, getMaxLead(parameters)) - lateSpread*position/positionCount,
+			lateLead:  min(path.lead+lateSpread, protocol.GetMaxSendLead(parameters)) - lateSpread*position/positionCount,
 		}
 	}
 	earlySpread := min(max(interval*35/100, earlyToLateRatio*lateSpread), interval-lateSpread-duration/8)

@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"cmp"
 	"maps"
 	"time"
 
@@ -9,8 +10,8 @@ import (
 )
 
 const (
-	// handoverLead is the least time from a vote for a planned change to the start of its first round.
-	// All servers then know the change before any of them begins that round.
+	// handoverLead is the least time from a vote for a planned change until the most distant members
+	// fix the session keys of its first round. They and all servers then know the change.
 	handoverLead = 2 * HeartbeatInterval
 	// distantRound stands for the rounds after every announced change.
 	distantRound = ^uint64(0)
@@ -73,6 +74,8 @@ type Elector struct {
 	nomination protocol.Nomination
 	// hasDecided is true once this process has seen a candidate decided. Until then no aggregator is the incumbent.
 	hasDecided bool
+	// stopTime is 0, or the monotonic time of the first BeginStop.
+	stopTime time.Duration
 	// cutOffCount is the number of consecutive heartbeats at which this replica could not
 	// reach the aggregator of a lower group.
 	cutOffCount int
@@ -103,7 +106,7 @@ func (e *Elector) CastVotes() {
 		e.cutOffCount = 0
 	}
 	// Only the higher group reacts. Otherwise both could change their aggregators in step indefinitely.
-	status.HasResigned = time.Duration(e.cutOffCount)*HeartbeatInterval > FailureTimeout
+	status.HasResigned = e.stopTime != 0 || time.Duration(e.cutOffCount)*HeartbeatInterval > FailureTimeout
 	status.TrustedReplicas, status.Nomination = e.getTrustedReplicas(), e.nomination
 	if status.GroupsWithoutQuorum != 0 {
 		// The grace period keeps an aggregator, but a minority elects no new one.
@@ -139,15 +142,34 @@ func (e *Elector) updateNomination() {
 	}
 	firstRound := e.getHandoverRound()
 	previous, _ := d.GetAggregator(group, firstRound-1)
-	if !e.hasDecided || e.isStalled {
-		// No rounds succeed that an immediate change could void.
+	if !e.hasDecided {
+		// Later, an immediate change would void the rounds whose keys members have fixed, which may yet succeed.
 		previous = nominee
 	}
 	e.nomination = protocol.Nomination{Index: nominee.Index, FirstRound: firstRound, PreviousIndex: previous.Index}
 }
 
 func (e *Elector) getHandoverRound() uint64 {
-	return e.detector.identity.Configuration.RoundAt(e.detector.clock.Now().Add(handoverLead)) + 1
+	configuration := e.detector.identity.Configuration
+	lead := handoverLead + protocol.GetMaxSendLead(configuration.Parameters) + protocol.GetKeyMargin(configuration.Parameters)
+	return configuration.RoundAt(e.detector.clock.Now().Add(lead)) + 1
+}
+
+// BeginStop makes this replica resign.
+func (e *Elector) BeginStop() { e.stopTime = cmp.Or(e.stopTime, max(1, e.detector.source.Now())) }
+
+// CanStopBefore reports whether this server is stopping, and either aggregates no round from round on
+// or has waited FailureTimeout without a successor.
+func (e *Elector) CanStopBefore(round uint64) bool {
+	d := e.detector
+	if e.stopTime == 0 {
+		return false
+	}
+	aggregator, _ := d.GetAggregator(d.identity.Self.Group, round)
+	if successor, _ := d.GetAggregator(d.identity.Self.Group, distantRound); successor == d.identity.Self {
+		return d.source.Now()-e.stopTime >= FailureTimeout
+	}
+	return aggregator != d.identity.Self
 }
 
 func (e *Elector) reachesLowerAggregators() bool {

@@ -35,8 +35,6 @@ type faultMonitor struct {
 	// one, at the latest fault and demotion, or 0.
 	roundCount, faultCount, demotionCount uint64
 	blocklessRounds                       int
-	// isStalled is true from a used round that has ended without any block until the next block.
-	isStalled bool
 	// candidateRound and aggregators are those of the latest decided candidate.
 	// candidateRound is 0 if none has followed the latest demotion or pause.
 	candidateRound uint64
@@ -105,7 +103,6 @@ func (e *Elector) EndRound(round uint64, lacksMembers bool) {
 		return
 	}
 	e.blocklessRounds++
-	e.isStalled = e.blocklessRounds > 1
 	switch {
 	case e.isDelayExcused() && e.blocklessRounds <= maxExcusedRounds:
 	case e.blocklessRounds > maxBlocklessRounds:
@@ -122,6 +119,11 @@ func (e *Elector) EndRound(round uint64, lacksMembers bool) {
 		// A ledger that is always slow, or a noisy one, is no reason to change the aggregator.
 		e.overdueRound = round
 	}
+}
+
+// HasNewDistrust reports whether the latest votes trust a replica that has since been demoted.
+func (e *Elector) HasNewDistrust() bool {
+	return e.detector.ownStatus.TrustedReplicas&^e.getTrustedReplicas() != 0
 }
 
 func (e *Elector) forgetRounds() {
@@ -148,7 +150,7 @@ func (e *Elector) recordFault() (isDemoted bool) {
 }
 
 // RecordBlock notes that the chain advanced.
-func (e *Elector) RecordBlock() { e.blocklessRounds, e.isStalled = 0, false }
+func (e *Elector) RecordBlock() { e.blocklessRounds = 0 }
 
 // CheckCandidate judges this group's aggregator by a decided candidate. If that
 // demotes the aggregator, it returns the workers that were omitted without a reason.

@@ -173,6 +173,9 @@ func (c *Cluster) startServer(id ledger.ServerID, keyring *config.Keyring, direc
 	c.scheduleTicks(0, s.Tick, &s.isStopped)
 }
 
+// StopServer closes the connections of server id.
+func (c *Cluster) StopServer(id ledger.ServerID) { c.Servers[id].stop() }
+
 // RestartGroup stops each server of group and starts it on its data directory.
 func (c *Cluster) RestartGroup(group uint8) {
 	for _, id := range c.ListServers() {
