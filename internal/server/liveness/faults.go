@@ -109,10 +109,9 @@ func (e *Elector) EndRound(round uint64, lacksMembers bool) {
 		e.demoteReplica(aggregator.Index)
 	case e.candidateRound >= round || e.candidateRound == 0 || !e.areOtherAggregatorsAvailable() || !e.wasFitForRound(d.identity.Self, round):
 	case e.overdueRound != 0 && e.blocklessRounds > 1:
-		// The fault is the previous round.
-		if !e.recordFault() {
-			e.overdueRound = round
-		}
+		// The previous round is void and this one overdue. The change takes two more rounds, so waiting
+		// for a second void round would let the members' attempt window end.
+		e.demoteReplica(e.aggregators[d.identity.Self.Group])
 	case e.usualDuration != 0 && e.getRoundAge(round) > 2*e.usualDuration+4*d.GetTypicalDelay():
 		e.recordFault()
 	default:
