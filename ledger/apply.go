@@ -75,6 +75,10 @@ func (c *Configuration) PreviewChange(change *Change, blockRound uint64) (*Confi
 	}
 	next := c.Clone()
 	next.Sequence++
+	if change.Protocol != 0 && change.Protocol <= c.Protocol {
+		return nil, fmt.Errorf("change names protocol %d, expected more than %d", change.Protocol, c.Protocol)
+	}
+	next.Protocol = max(c.Protocol, change.Protocol)
 	if change.Parameters != nil {
 		next.Parameters = *change.Parameters
 	}

@@ -12,9 +12,8 @@ import (
 // over 7,000 members with the longest names.
 const MaxChangeSize = 1 << 20
 
-// activationVersion is the format version of a change that admits pending members
-// or activates them.
-const activationVersion = 2
+// The format versions of a change that admits or activates pending members, and of one that names a protocol.
+const activationVersion, protocolVersion = 2, 3
 
 // Change turns one configuration into the next. See [Configuration.Apply].
 type Change struct {
@@ -30,6 +29,8 @@ type Change struct {
 	// Activate lists, in ascending order, the indices of pending members that become
 	// active. No change makes an active member pending.
 	Activate []uint32
+	// Protocol, unless 0, is the version of the wire protocol to which all nodes switch.
+	Protocol uint32
 	// Signatures are by the base configuration's operators, of SigningDigest.
 	Signatures [GroupCount]Signature
 }
@@ -48,6 +49,9 @@ func (c *Change) Hash() Hash {
 
 // getVersion returns the earliest format version that can express c.
 func (c *Change) getVersion() int {
+	if c.Protocol != 0 {
+		return protocolVersion
+	}
 	isPending := func(m Member) bool { return m.Pending }
 	if len(c.Activate) > 0 || slices.ContainsFunc(c.Admit, isPending) || slices.ContainsFunc(c.Rotate, isPending) {
 		return activationVersion
@@ -76,8 +80,11 @@ func (c *Change) appendProposal(buffer []byte) []byte {
 	buffer = appendList(buffer, c.Admit, appendMember)
 	buffer = appendList(buffer, c.Rotate, appendMember)
 	buffer = appendList(buffer, c.Revoke, appendString)
-	if version == activationVersion {
+	if version >= activationVersion {
 		buffer = appendList(buffer, c.Activate, binary.BigEndian.AppendUint32)
+	}
+	if version >= protocolVersion {
+		buffer = binary.BigEndian.AppendUint32(buffer, c.Protocol)
 	}
 	return buffer
 }
@@ -110,7 +117,7 @@ func (c *Change) UnmarshalBinary(data []byte) error {
 	}
 	d := &decoder{input: data}
 	var change Change
-	version := d.readVersion(activationVersion)
+	version := d.readVersion(protocolVersion)
 	d.readArray(change.BaseHash[:])
 	if d.readBool() {
 		change.Parameters = new(d.readParameters())
@@ -123,8 +130,11 @@ func (c *Change) UnmarshalBinary(data []byte) error {
 	change.Admit = readList(d, "admitted member count", MaxChangeSize/memberOverhead, d.readMember)
 	change.Rotate = readList(d, "rotated member count", MaxChangeSize/memberOverhead, d.readMember)
 	change.Revoke = readList(d, "revoked member count", MaxChangeSize/countSize, d.readName)
-	if version == activationVersion {
+	if version >= activationVersion {
 		change.Activate = readList(d, "activated member count", MaxMemberCount, d.readUint32)
+	}
+	if version >= protocolVersion {
+		change.Protocol = d.readUint32()
 	}
 	if err := change.checkCanonicalVersion(version); err != nil {
 		d.setError("%w", err)
@@ -144,12 +154,13 @@ type changeJSON struct {
 	Rotate     []Member              `json:"rotate,omitempty"`
 	Revoke     []string              `json:"revoke,omitempty"`
 	Activate   []uint32              `json:"activate,omitempty"`
+	Protocol   uint32                `json:"protocol,omitzero"`
 	Signatures groupArray[Signature] `json:"signatures,omitzero"`
 }
 
 // MarshalJSON implements [json.Marshaler].
 func (c Change) MarshalJSON() ([]byte, error) {
-	return json.Marshal(changeJSON{c.getVersion(), c.BaseHash, c.Parameters, c.Groups, c.Admit, c.Rotate, c.Revoke, c.Activate, c.Signatures})
+	return json.Marshal(changeJSON{c.getVersion(), c.BaseHash, c.Parameters, c.Groups, c.Admit, c.Rotate, c.Revoke, c.Activate, c.Protocol, c.Signatures})
 }
 
 // UnmarshalJSON implements [json.Unmarshaler].
@@ -160,10 +171,10 @@ func (c *Change) UnmarshalJSON(data []byte) error {
 		return fmt.Errorf("decode change: it has %d values, expected at most %d", count, MaxChangeSize/countSize)
 	}
 	var form changeJSON
-	if err := decodeDocument("change", data, &form, &form.Version, activationVersion); err != nil {
+	if err := decodeDocument("change", data, &form, &form.Version, protocolVersion); err != nil {
 		return err
 	}
-	change := Change{form.BaseHash, form.Parameters, form.Groups, form.Admit, form.Rotate, form.Revoke, form.Activate, form.Signatures}
+	change := Change{form.BaseHash, form.Parameters, form.Groups, form.Admit, form.Rotate, form.Revoke, form.Activate, form.Protocol, form.Signatures}
 	if err := change.checkCanonicalVersion(form.Version); err != nil {
 		return fmt.Errorf("decode change: %w", err)
 	}

@@ -36,6 +36,8 @@ type Configuration struct {
 	Parameters Parameters
 	Groups     [GroupCount]Group
 	Members    []Member
+	// Protocol is the version of the wire protocol that the latest change has named, or 0.
+	Protocol uint32 `json:",omitzero"`
 
 	// previousRoundDuration is the duration of round StartRound-1, or 0 in a genesis.
 	previousRoundDuration time.Duration
@@ -66,7 +68,7 @@ func (l *lazy[T]) getValue(compute func() T) T {
 func (c *Configuration) Clone() *Configuration {
 	clone := &Configuration{
 		Sequence: c.Sequence, Salt: c.Salt, StartTime: c.StartTime, StartRound: c.StartRound,
-		Parameters: c.Parameters, Members: slices.Clone(c.Members), previousRoundDuration: c.previousRoundDuration, trusted: c.trusted,
+		Parameters: c.Parameters, Members: slices.Clone(c.Members), Protocol: c.Protocol, previousRoundDuration: c.previousRoundDuration, trusted: c.trusted,
 	}
 	for index := range c.Groups {
 		clone.Groups[index] = *c.Groups[index].Clone()
@@ -88,7 +90,10 @@ func (c *Configuration) Hash() Hash {
 		for index := range c.Members {
 			rosterSize += memberOverhead + len(c.Members[index].Name)
 		}
-		return ComputeHash("configuration", appendList(slices.Grow(buffer, rosterSize), c.Members, appendMember))
+		if buffer = appendList(slices.Grow(buffer, rosterSize), c.Members, appendMember); c.Protocol != 0 {
+			buffer = binary.BigEndian.AppendUint32(buffer, c.Protocol)
+		}
+		return ComputeHash("configuration", buffer)
 	})
 }
 

@@ -94,6 +94,7 @@ func newChangeProposeCommand() *cobra.Command {
 	flags.StringSliceVar(&proposal.RemoveServers, "remove-server", nil, "`NAME` of a replica or worker to remove (repeatable)")
 	flags.BoolVar(&proposal.AdmitsPending, "pending", false, "admit new members as pending, even if rounds could continue without them")
 	flags.StringSliceVar(&proposal.ActivateMembers, "activate", nil, "`NAME` of a pending member to activate (repeatable); needs --admin")
+	flags.Uint32Var(&proposal.Protocol, "protocol", 0, "`VERSION` of the wire protocol to which all nodes switch; they must have staged its executable")
 	activatesConnected := flags.Bool("activate-connected", false, "activate every pending member that is connected; needs --admin")
 	flags.AddFlagSet(bindLedgerFlags(new(ledger.Parameters)))
 	return changeSteps{
@@ -187,6 +188,9 @@ func formatEffect(effect *ceremony.Effect) string {
 	for _, order := range effect.Orders {
 		text += "+ order of " + order + "\n"
 	}
+	if effect.Protocol != 0 {
+		text += fmt.Sprintf("+ protocol %d\n", effect.Protocol)
+	}
 	if effect.OldParameters != effect.NewParameters {
 		text += fmt.Sprintf("- parameters %s\n+ parameters %s\n", formatLedgerParameters(effect.OldParameters), formatLedgerParameters(effect.NewParameters))
 	}
@@ -200,6 +204,12 @@ func formatReview(review *ceremony.Review) string {
 	}
 	if slices.ContainsFunc(review.Added, func(l ceremony.Listing) bool { return l.IsPending }) {
 		text += "Pending members cannot write. Once their nodes are connected, propose --activate-connected.\n"
+	}
+	if readiness := review.Readiness; readiness != nil {
+		text += fmt.Sprintf("%d of %d active members have staged protocol %d. Servers that have not: %s.\n",
+			readiness.MemberCount, review.OldActiveCount, review.Protocol, cmp.Or(strings.Join(readiness.UnstagedServers, ", "), "none"))
+	} else if review.Protocol != 0 {
+		text += "This review assumes that the nodes have staged that protocol. With --admin it checks that.\n"
 	}
 	if len(review.PauseRisks) > 0 {
 		text += "Warning: rounds stop until new or updated nodes are online: " + strings.Join(review.PauseRisks, "; ") + "\n"

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"os/signal"
 	"syscall"
 
@@ -9,6 +10,7 @@ import (
 
 	"meridian.example/meridian/internal/config"
 	"meridian.example/meridian/internal/daemon"
+	"meridian.example/meridian/internal/upgrade"
 )
 
 func newServerCommand() *cobra.Command {
@@ -25,6 +27,15 @@ func newMemberCommand() *cobra.Command {
 	return command
 }
 
+func newProbeCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: upgrade.ProbeCommandName, Short: "Tell the node of the previous protocol whether the ledger has switched", Hidden: true, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return upgrade.Probe(command.Context(), command.InOrStdin())
+		},
+	}
+}
+
 func newNodeCommand[Settings any](name, summary string, load func(path string) (Settings, error), run func(context.Context, Settings) error) *cobra.Command {
 	var path string
 	command := &cobra.Command{
@@ -38,7 +49,14 @@ func newNodeCommand[Settings any](name, summary string, load func(path string) (
 			if err != nil {
 				return err
 			}
-			return run(command.Context(), settings)
+			err = run(command.Context(), settings)
+			if due, isDue := errors.AsType[*upgrade.Due](err); isDue {
+				if command.Context().Err() != nil {
+					return nil // A signal has ended the node meanwhile. Its next start switches.
+				}
+				return due.Execute()
+			}
+			return err
 		},
 	}
 	command.Flags().StringVar(&path, "config", "", "TOML settings `file` of the node")

@@ -45,7 +45,7 @@ func newRootCommand() *cobra.Command {
 		newVerifyCommand(),
 		newLeakcheckCommand(),
 		newStoreCommand(),
-		newVersionCommand(),
+		newVersionCommand(), newProbeCommand(),
 		newSubmitCommand(),
 		newStatusCommand(),
 		newRosterCommand(),

@@ -10,12 +10,12 @@ import (
 )
 
 func newVersionCommand() *cobra.Command {
-	command := &cobra.Command{Use: "version", Short: "Print the version, compiler and platform of this program", Args: cobra.NoArgs}
+	command := &cobra.Command{Use: "version", Short: "Print the version, compiler, platform and protocol of this program", Args: cobra.NoArgs}
 	printResult := addReportFormatFlag(command)
 	command.RunE = func(*cobra.Command, []string) error {
 		compiler, platform := runtime.Version(), runtime.GOOS+"/"+runtime.GOARCH
-		return printResult(map[string]string{"version": version.Get(), "compiler": compiler, "platform": platform},
-			fmt.Sprintf("meridian %s (%s, %s)\n", version.Get(), compiler, platform))
+		return printResult(map[string]any{"version": version.Get(), "protocol": version.Protocol, "compiler": compiler, "platform": platform},
+			fmt.Sprintf("meridian %s (%s, %s, protocol %d)\n", version.Get(), compiler, platform, version.Protocol))
 	}
 	return command
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 
 	"meridian.example/meridian/internal/config"
+	"meridian.example/meridian/internal/upgrade"
 	"meridian.example/meridian/ledger"
 )
 
@@ -48,12 +49,21 @@ func (s *memberSetup) loadFiles() (err error) {
 // RunMember runs a member and its HTTP API until ctx ends or it fails. On Linux the private half is a
 // child process. The process must exit afterwards.
 func RunMember(ctx context.Context, settings *config.MemberSettings) error {
+	if err := upgrade.CheckDataDirectory(settings.DataDirectory); err != nil {
+		return err
+	}
 	TuneMemberProcess()
 	s := newMemberSetup(settings)
 	if err := s.loadFiles(); err != nil {
 		return err
 	}
-	return s.runMember(ctx, closeInFixedTime, s.startProcesses)
+	return s.runMember(ctx, closeInFixedTime, func() (*Member, error) {
+		m, err := s.startProcesses()
+		if err == nil {
+			m.tasks.Go(func() error { return m.watchUpgrade(s.options) })
+		}
+		return m, err
+	})
 }
 
 // runMember completes s, calls start, and passes the member's Close to stop when ctx ends or it fails.

@@ -22,6 +22,7 @@ import (
 	"meridian.example/meridian/internal/storage/datadir"
 	"meridian.example/meridian/internal/storage/store"
 	"meridian.example/meridian/internal/transport"
+	"meridian.example/meridian/internal/upgrade"
 	"meridian.example/meridian/internal/version"
 	"meridian.example/meridian/ledger"
 )
@@ -63,6 +64,9 @@ func RunServer(ctx context.Context, settings *config.ServerSettings) error {
 
 // RunObservedServer is [RunServer], and passes the end of every stage to observer unless that is nil.
 func RunObservedServer(ctx context.Context, settings *config.ServerSettings, observer telemetry.StageObserver) (err error) {
+	if err := upgrade.CheckDataDirectory(settings.DataDirectory); err != nil {
+		return err
+	}
 	logger, stopLogger, err := startLogger(settings.LogLevel)
 	if err != nil {
 		return err
@@ -145,6 +149,7 @@ func serve(ctx context.Context, settings *config.ServerSettings, options server.
 	tasks.Go(func() error { return logVersionMismatches(ctx, listener.GetStatistics, options.Logger) })
 	tasks.Go(func() error { return logReplacedKeys(ctx, options.Keyring, settings.KeyFiles, options.Logger) })
 	tasks.Go(func() error { return runTicks(ctx, nil, node.Tick) })
+	tasks.Go(func() error { return watchServerUpgrade(ctx, settings, options, node, host) })
 	if keeper != nil {
 		startArchiveLoops(ctx, tasks, keeper, node, options)
 	}

@@ -36,6 +36,9 @@ type ServerLoad struct {
 	// MemberCount members submit to the server, and OverdueCount of them do not keep up.
 	MemberCount  uint32 `json:"member_count"`
 	OverdueCount uint32 `json:"overdue_member_count"`
+	// The server, if IsUpgradeStaged, and StagedMemberCount of its members have the executable of the next protocol.
+	IsUpgradeStaged   bool   `json:"upgrade_staged"`
+	StagedMemberCount uint32 `json:"staged_member_count"`
 	// Gap was in force during the measurement.
 	Gap ledger.Gap `json:"gap_half_rounds"`
 	// SyncMilliseconds is the duration of the latest slow write to the disk, or 0.

@@ -60,6 +60,8 @@ type SubmissionHeader struct {
 	// servers that lack it.
 	Height      uint64
 	Incarnation Incarnation
+	// IsUpgradeStaged means that the member has the executable of the next protocol.
+	IsUpgradeStaged bool
 }
 
 // Report is the part of a summary frame that is specific to one member.
@@ -97,7 +99,7 @@ type Report struct {
 // The encoded sizes of the fixed-layout headers.
 const (
 	WelcomeSize          = 17
-	SubmissionHeaderSize = 42
+	SubmissionHeaderSize = 43
 	ReportSize           = 149
 )
 

@@ -38,6 +38,9 @@ func (s *Server) applyConfiguration() {
 	}
 	s.aggregator, s.loopback = nil, nil
 	if s.replica != nil {
+		if isProtocolRetired(s.tip) {
+			s.replica.SetSuspended(true)
+		}
 		s.replica.SetIdentity(s.identity)
 	}
 	s.recorder.Configure(s.tip.Configuration, s.identity)

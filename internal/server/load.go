@@ -95,6 +95,7 @@ func (s *Server) measureLoad(now time.Duration) {
 	m.round, m.load.LinkRate = round, uint64(s.worker.GetLinkRate())
 	gap := s.worker.GetSchedule().GetRecentGap()
 	m.load.MemberCount, m.load.OverdueCount = s.worker.CountMembers(round)
+	m.load.IsUpgradeStaged, m.load.StagedMemberCount = s.isUpgradeStaged.Load(), s.worker.CountStagedMembers(round)
 	if s.options.MeasureResources != nil && now-m.measurementTime >= minMeasurementDuration {
 		m.load.ResourceUse = s.options.MeasureResources()
 		m.measurementTime, m.load.Gap = now, gap

@@ -87,6 +87,8 @@ func (s *Status) CheckReadiness() error {
 		return errors.New(s.Fork.String())
 	case s.Identity == nil:
 		return fmt.Errorf("configuration %d does not name this server", s.Tip.Configuration.Sequence)
+	case isProtocolRetired(s.Tip):
+		return fmt.Errorf("the ledger has switched to protocol %d: stage its executable", s.Tip.Configuration.Protocol)
 	case s.IsReady:
 		return nil
 	case s.KnownHeight > s.Tip.Height:
@@ -107,7 +109,8 @@ type Server struct {
 	inbound  inboundConnections
 	status   atomic.Pointer[Status]
 	// isStopping is set by BeginStop.
-	isStopping atomic.Bool
+	isStopping      atomic.Bool
+	isUpgradeStaged atomic.Bool
 	// acceptsGuests and guestCount are described in guests.go.
 	acceptsGuests atomic.Bool
 	guestCount    atomic.Int32
@@ -221,6 +224,7 @@ func (s *Server) startReplica() {
 		GetExpiredRound: s.getExpiredRound,
 		IsReady:         s.detector.IsOrdering, IsEjected: s.detector.IsEjected, GetEchoTime: s.detector.GetEchoTime, IsCongested: s.detector.IsCongested,
 	}, s.identity)
+	s.replica.SetSuspended(s.isSuspended())
 }
 
 // Tick does the work that is due and returns the delay until the next call. An
@@ -304,7 +308,7 @@ func (s *Server) publishStatus() {
 	// isReady covers only the groups to which the server has links.
 	isWorkerInPause := s.replica == nil && s.supervision.pausedGroups != 0
 	s.status.Store(&Status{
-		Tip: s.tip, Identity: s.identity, IsReady: s.isReady && !isWorkerInPause, IsAggregator: s.isAggregator(),
+		Tip: s.tip, Identity: s.identity, IsReady: s.isReady && !isWorkerInPause && !isProtocolRetired(s.tip), IsAggregator: s.isAggregator(),
 		KnownHeight: s.getKnownHeight(), Fork: s.evidence.fork, IsRestoring: s.restoration.isActive, LacksGroupKey: s.lacksGroupKey(),
 		LiveReplicaCounts: s.countLiveReplicas(), ClockOffset: s.clock.GetWallOffset(), UpdateTime: s.options.Host.Now(),
 	})

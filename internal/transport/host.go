@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"meridian.example/meridian/internal/node"
@@ -47,6 +48,8 @@ type Host struct {
 	cancel       context.CancelCauseFunc
 	certificates certificateCache
 	writers      writerPool
+
+	versionMismatchCount atomic.Uint64
 
 	mutex           sync.Mutex
 	idle            sync.Cond // signaled when connectionCount decreases
@@ -84,9 +87,15 @@ func (h *Host) startConnection(c *connection, handler node.Handler, connect func
 		if err == nil {
 			err = c.receiveFrames(handler)
 		}
-		handler.HandleClose(explainCause(c.finish(err)))
+		if err = explainCause(c.finish(err)); errors.Is(err, ErrVersionMismatch) {
+			h.versionMismatchCount.Add(1)
+		}
+		handler.HandleClose(err)
 	}()
 }
+
+// CountVersionMismatches returns the number of dials that have failed with ErrVersionMismatch.
+func (h *Host) CountVersionMismatches() uint64 { return h.versionMismatchCount.Load() }
 
 // Close ends all connections and waits for their HandleClose calls, so its caller
 // must not be a Handler or hold a lock that a Handler needs. Later dials fail.

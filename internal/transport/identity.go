@@ -9,10 +9,12 @@ import (
 	"math/big"
 	"sync"
 	"time"
+
+	"meridian.example/meridian/internal/version"
 )
 
 // ApplicationProtocol is the ALPN name, and the version of the frame format.
-const ApplicationProtocol = "meridian/4"
+var ApplicationProtocol = fmt.Sprint("meridian/", version.Protocol)
 
 type publicKey = [ed25519.PublicKeySize]byte
 

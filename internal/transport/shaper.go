@@ -113,6 +113,14 @@ func (s *DialState) extendPause(endTime time.Duration) {
 	}
 }
 
+// PauseForDials makes WaitForDials block until resume or timeout, for the dials of another process.
+func (h *ShapedHost) PauseForDials(timeout time.Duration) (resume func()) {
+	h.extendPause(h.Now() + timeout)
+	h.dialCount.Add(1)
+	time.Sleep(dialLead)
+	return func() { h.dialCount.Add(-1) }
+}
+
 // WaitForDials blocks while a recent dial or its handshake is in progress. clock has the host's time.
 func (s *DialState) WaitForDials(clock node.Clock) {
 	end := time.Duration(s.dialPauseEnd.Load())

@@ -8,6 +8,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 )
 
+// Protocol is the version of the wire protocol. This program speaks no other.
+const Protocol = 4
+
 // release is set by the linker in `make release` and `make install`.
 var release string
 

@@ -21,7 +21,9 @@ type Proposal struct {
 	// AdmitsPending admits new members as pending even if they could be active at once.
 	AdmitsPending bool
 	// ActivateMembers names pending members. A name may repeat.
-	ActivateMembers    []string
+	ActivateMembers []string
+	// Protocol is as in ledger.Change.
+	Protocol           uint32
 	OverrideParameters ParametersFunc
 }
 
@@ -82,7 +84,7 @@ func (p *Proposal) buildIdentityChange(base *ledger.Configuration) (*ledger.Chan
 	if err != nil {
 		return nil, err
 	}
-	change := &ledger.Change{BaseHash: base.Hash(), Revoke: p.RevokeMembers, Activate: activated}
+	change := &ledger.Change{BaseHash: base.Hash(), Revoke: p.RevokeMembers, Activate: activated, Protocol: p.Protocol}
 	if unchanged := subtractIdentities(p.Update, subtractIdentities(p.Update, ListIdentities(base))); len(unchanged) > 0 {
 		return nil, fmt.Errorf("cannot update %s: the configuration already matches its public file", unchanged[0].Subject)
 	}

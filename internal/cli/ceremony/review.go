@@ -8,6 +8,7 @@ import (
 
 	"meridian.example/meridian/internal/config"
 	"meridian.example/meridian/internal/protocol/sizing"
+	"meridian.example/meridian/internal/upgrade"
 	"meridian.example/meridian/ledger"
 )
 
@@ -48,6 +49,8 @@ type Effect struct {
 	NewActiveCount int               `json:"new_active_member_count"`
 	OldParameters  ledger.Parameters `json:"old_parameters"`
 	NewParameters  ledger.Parameters `json:"new_parameters"`
+	// Protocol is as in ledger.Change.
+	Protocol uint32 `json:"protocol,omitzero"`
 	// Orders describes the lists of groups or servers that have another order.
 	Orders []string `json:"new_orders,omitempty"`
 }
@@ -64,7 +67,7 @@ func describeChange(base, next *ledger.Configuration, change *ledger.Change) Eff
 		Digest: change.SigningDigest(), BaseSequence: base.Sequence, Activated: []string{},
 		Removed: newListings(base, subtractIdentities(before, after)), Added: newListings(next, subtractIdentities(after, before)),
 		OldActiveCount: base.CountActiveMembers(), NewActiveCount: next.CountActiveMembers(),
-		OldParameters: base.Parameters, NewParameters: next.Parameters, Orders: listNewOrders(base, next),
+		OldParameters: base.Parameters, NewParameters: next.Parameters, Orders: listNewOrders(base, next), Protocol: change.Protocol,
 	}
 	for _, index := range change.Activate {
 		effect.Activated = append(effect.Activated, next.Members[index].Name)
@@ -84,6 +87,8 @@ type Review struct {
 	CapacityRisks []string    `json:"capacity_risks"`
 	// Sizing is that of the configuration after the change.
 	Sizing sizing.Summary `json:"sizing"`
+	// Readiness is nil unless the change names a protocol and servers have reported.
+	Readiness *Readiness `json:"readiness,omitempty"`
 	// MissingSignatures names the groups whose operators have not signed.
 	MissingSignatures []string `json:"missing_signatures"`
 }
@@ -100,8 +105,15 @@ func ReviewChange(state State, loads Loads, change *ledger.Change) (*Review, err
 		IsPresenceKnown: state.Presence != nil, MissingSignatures: []string{},
 		Needs: listChangedNeeds(base, next), CapacityRisks: listCapacityRisks(loads, base, next), Sizing: sizing.Summarize(next),
 	}
-	if len(review.Removed)+len(review.Added)+len(review.Activated)+len(review.Orders) == 0 && base.Parameters == next.Parameters {
+	if len(review.Removed)+len(review.Added)+len(review.Activated)+len(review.Orders) == 0 && base.Parameters == next.Parameters && change.Protocol == 0 {
 		return nil, errors.New("change has no effect")
+	}
+	if change.Protocol != 0 && change.Protocol != upgrade.NextProtocol {
+		return nil, fmt.Errorf("change names protocol %d, expected %d, the one after this program's: use the release that the nodes run", change.Protocol, upgrade.NextProtocol)
+	}
+	if change.Protocol != 0 && len(loads) > 0 {
+		readiness, risks := checkReadiness(loads, base)
+		review.Readiness, review.PauseRisks = readiness, append(review.PauseRisks, risks...)
 	}
 	for index, isSigned := range base.CheckSignatures(change) {
 		if !isSigned {

@@ -15,6 +15,7 @@ import (
 	"io"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"meridian.example/meridian/internal/member/mailbox"
 	"meridian.example/meridian/internal/node"
@@ -66,6 +67,8 @@ type Node struct {
 	viewMutex sync.Mutex
 	// ledgerMutex serializes ProcessLedger and Close.
 	ledgerMutex sync.Mutex
+
+	isUpgradeStaged atomic.Bool
 }
 
 func newNode(options Options) *Node {
@@ -145,6 +148,12 @@ func (n *Node) buildView(chain *chainState, links *linkState) mailbox.View {
 func (n *Node) canWrite(chain *chainState, links *linkState) bool {
 	return chain.identity.membership == mailbox.MembershipActive && !links.isDuplicate && n.chain.witness.GetFork() == nil && !n.chain.isDiverged()
 }
+
+// GetVerifiedTip returns the highest verified position, which the store may still lack. It takes no lock.
+func (n *Node) GetVerifiedTip() ledger.Tip { return n.chain.getState().tip }
+
+// SetUpgradeStaged sets protocol.SubmissionHeader.IsUpgradeStaged for later rounds.
+func (n *Node) SetUpgradeStaged(isStaged bool) { n.isUpgradeStaged.Store(isStaged) }
 
 // Store returns the verified ledger copy.
 func (n *Node) Store() *store.Store { return n.chain.store }

@@ -37,7 +37,7 @@ func (r *roundShares) erase() {
 // late parts for one early part would reveal the writes.
 func (n *Node) prepareShares(state *chainState, round uint64, isProbe bool) error {
 	configuration, now := state.tip.Configuration, readInstant(n.options.Host)
-	header := protocol.SubmissionHeader{Round: round, ConfigurationSequence: configuration.Sequence}
+	header := protocol.SubmissionHeader{Round: round, ConfigurationSequence: configuration.Sequence, IsUpgradeStaged: n.isUpgradeStaged.Load()}
 	if isProbe {
 		header.ConfigurationSequence = protocol.ProbeSequence
 	}

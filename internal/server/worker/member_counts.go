@@ -40,6 +40,16 @@ func (w *Worker) CountMembers(number uint64) (memberCount, overdueCount uint32) 
 	return countDistinct(w.listRecentMembers(number, isActive), incomplete), countDistinct(w.listRecentMembers(number, isOverdue), incomplete)
 }
 
+// CountStagedMembers returns how many of the members of CountMembers report the executable of the next protocol.
+func (w *Worker) CountStagedMembers(number uint64) uint32 {
+	if w.identity == nil {
+		return 0
+	}
+	return countDistinct(w.listRecentMembers(number, func(s *Session) bool {
+		return s.header.IsUpgradeStaged && w.identity.Configuration.Members[s.member].IsActive()
+	}), nil)
+}
+
 // listIncompleteMembers returns the members of which round number has only the early part.
 func (w *Worker) listIncompleteMembers(number uint64) (members []uint32) {
 	w.mutex.Lock()

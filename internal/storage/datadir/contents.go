@@ -52,6 +52,7 @@ var contentRules = []contentRule{
 		`.*`+regexp.QuoteMeta(vfs.TemporarySuffix),
 		// Old votes would make a restored replica claim knowledge that it has lost.
 		ConsensusName,
+		ProtocolPrefix+`\d+`,
 		`ledger/earlier-.*`,
 		`ledger/.*\.unexpired`,
 		`(ledger|inbox|sent|outbox)/index(/.*)?`,

@@ -30,6 +30,8 @@ const (
 	ColdName = "cold"
 	// SubscriptionsName is the file with a member's subscriptions and their cursors.
 	SubscriptionsName = "subscriptions-v1"
+	// ProtocolPrefix and a version name the empty file of a node that has switched to that protocol.
+	ProtocolPrefix = "protocol-"
 	// StagingName is the subdirectory that holds a backup or a restore until it is complete.
 	StagingName = "incomplete"
 	// ManifestName lists the private files of a backup. It is void once a node uses the directory.
