@@ -89,7 +89,7 @@ func TestJSONFormats(t *testing.T) {
 			testutil.RequireSuccess(t, decoded.UnmarshalJSON(bytes.ReplaceAll(text, []byte("\n"), []byte("\r\n\r\n"))))
 			checkVector(t, name+".json", encodeJSON(t, decoded))
 			for replacement, expectedText := range map[string]string{
-				`"version": 3, "other": 0,`:           "format version is 3",
+				`"version": 4, "other": 0,`:           "format version is 4",
 				``:                                    "format version is 0",
 				`"version": 1, "other": 0,`:           `unknown field "other"`,
 				`"version": 1, "version": 1,`:         `duplicate field "version"`,

@@ -51,10 +51,12 @@ func newNodeCommand[Settings any](name, summary string, load func(path string) (
 			}
 			err = run(command.Context(), settings)
 			if due, isDue := errors.AsType[*upgrade.Due](err); isDue {
-				if command.Context().Err() != nil {
+				select {
+				case <-command.Context().Done():
 					return nil // A signal has ended the node meanwhile. Its next start switches.
+				default:
+					return due.Execute()
 				}
-				return due.Execute()
 			}
 			return err
 		},
