@@ -15,6 +15,9 @@ const (
 	MaxKeyCount = 96
 	// MemberKeyCount is the number of rounds in MemberKeys.
 	MemberKeyCount = 32
+	// NearRoundCount is the number of rounds, from the current one on, for which servers check at every
+	// tick whether an aggregator has changed. Members have fixed no later round's keys.
+	NearRoundCount = 3
 	// MemberKeysSize is the size of an encoded MemberKeys.
 	MemberKeysSize = 16 + MemberKeyCount*(len(attempt.PublicKey{})+len(KeysHint{}))
 )
@@ -56,6 +59,16 @@ func (a *KeyAnnouncement) Find(round uint64) (attempt.SessionKey, attempt.Digest
 		return attempt.SessionKey{}, attempt.Digest{}
 	}
 	return a.Keys[round-a.FirstRound], a.Digests[round-a.FirstRound]
+}
+
+// HasNewKeys reports whether a has a key that previous, which may be nil, lacks.
+func (a *KeyAnnouncement) HasNewKeys(previous *KeyAnnouncement) bool {
+	for offset, key := range a.Keys {
+		if known, _ := previous.Find(a.FirstRound + uint64(offset)); known != key {
+			return true
+		}
+	}
+	return false
 }
 
 // KeysHint is the start of the digest of a round's three keys.

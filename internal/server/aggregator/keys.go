@@ -29,6 +29,8 @@ type sessionKeys struct {
 	// sentKeys are the three keys of each round in the latest announcement, which left at sendTime.
 	sentKeys map[uint64][ledger.GroupCount]attempt.SessionKey
 	sendTime time.Time
+	// own has no round outside of firstRound to endRound, which is exclusive.
+	firstRound, endRound uint64
 }
 
 func (a *Aggregator) getRoundID(number uint64) attempt.Round {
@@ -37,13 +39,14 @@ func (a *Aggregator) getRoundID(number uint64) attempt.Round {
 
 // HandleKeyAnnouncement records the valid announcement of sender, a replica, for this configuration.
 func (a *Aggregator) HandleKeyAnnouncement(sender ledger.ServerID, announcement *protocol.KeyAnnouncement) {
-	if a.keys.announcements[sender] == nil {
+	previous := a.keys.announcements[sender]
+	if previous == nil {
 		// The sender has only now started, or applied this configuration, so it may lack this replica's keys.
 		a.keys.sendTime = time.Time{}
 	}
 	a.keys.announcements[sender] = announcement
-	if sender.Group != a.Self.Group {
-		a.announceKeys()
+	if sender.Group != a.Self.Group && announcement.HasNewKeys(previous) {
+		a.announceKeys(protocol.MaxKeyCount)
 	}
 }
 
@@ -55,26 +58,32 @@ func (k *sessionKeys) removeKeys(isRemoved func(number uint64) bool) {
 	}
 }
 
-// announceKeys sends the keys of the unexpired and the coming rounds, if they have changed or are due again.
-func (a *Aggregator) announceKeys() {
+// announceKeys sends the keys of the unexpired and the coming rounds if they are due again, or have
+// changed for the previous round or one of checkedCount rounds from the current one on.
+func (a *Aggregator) announceKeys(checkedCount uint64) {
 	k, now := &a.keys, a.Clock.Now()
 	if a.GroupSecret == nil || k.store == nil && !a.createKeyStore(now) {
 		return
 	}
-	end := (a.Configuration.RoundAt(now)/keyBlockLength+1)*keyBlockLength + keyLeadRounds
+	current := a.Configuration.RoundAt(now)
+	end := (current/keyBlockLength+1)*keyBlockLength + keyLeadRounds
 	first := max(a.GetSchedule().GetExpiredRound(a.Configuration, now)+1, end-min(end, protocol.MaxKeyCount))
-	k.removeKeys(func(number uint64) bool { return number < first || number >= end })
-	keys, isDue := make(map[uint64][ledger.GroupCount]attempt.SessionKey, end-first), now.Sub(k.sendTime).Abs() >= keyRepeatInterval
-	for number := first; number < end; number++ {
-		keys[number] = a.listRoundKeys(number)
-		isDue = isDue || keys[number] != k.sentKeys[number]
+	if first != k.firstRound || end != k.endRound {
+		k.removeKeys(func(number uint64) bool { return number < first || number >= end })
+	}
+	isDue := now.Sub(k.sendTime).Abs() >= keyRepeatInterval || end != k.endRound || first < k.firstRound
+	k.firstRound, k.endRound = first, end
+	for number := max(first+1, current) - 1; !isDue && number < min(end, current+checkedCount); number++ {
+		isDue = a.listRoundKeys(number) != k.sentKeys[number]
 	}
 	if !isDue {
 		return
 	}
+	keys := make(map[uint64][ledger.GroupCount]attempt.SessionKey, end-first)
 	announcement := &protocol.KeyAnnouncement{ConfigurationSequence: a.Configuration.Sequence, FirstRound: first}
 	for number := first; number < end; number++ {
-		roundKeys, digest := keys[number], attempt.Digest{}
+		roundKeys, digest := a.listRoundKeys(number), attempt.Digest{}
+		keys[number] = roundKeys
 		if !slices.Contains(roundKeys[:], attempt.SessionKey{}) {
 			digest = attempt.ComputeDigest(a.getRoundID(number), attempt.ListPublicKeys(roundKeys))
 		}

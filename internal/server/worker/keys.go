@@ -20,7 +20,11 @@ type sessionKeys struct {
 // HandleKeyAnnouncement records the valid announcement of sender, a replica of this group.
 func (w *Worker) HandleKeyAnnouncement(sender ledger.ServerID, announcement *protocol.KeyAnnouncement) {
 	w.keys.announcements[sender] = announcement
-	w.sendKeys()
+	if w.identity != nil {
+		if aggregator, _ := w.options.GetAggregator(sender.Group, w.identity.Configuration.RoundAt(w.options.Clock.Now())); sender == aggregator {
+			w.sendChangedKeys(protocol.MemberKeyCount)
+		}
+	}
 }
 
 // findKey returns the key of the group's aggregator in round number, and the digest of all three keys, or zeros.
@@ -32,21 +36,31 @@ func (w *Worker) findKey(number uint64) (attempt.SessionKey, attempt.Digest) {
 	return attempt.SessionKey{}, attempt.Digest{}
 }
 
-// sendKeys tells all members at once if a coming round has three keys, and they lack its key or its hint.
-func (w *Worker) sendKeys() {
+func (w *Worker) findMemberKey(number uint64) protocol.MemberKey {
+	key, digest := w.findKey(number)
+	return protocol.MemberKey{PublicKey: key.PublicKey, Hint: protocol.KeysHint(digest[:])}
+}
+
+// sendKeys follows a change of the aggregator.
+func (w *Worker) sendKeys() { w.sendChangedKeys(protocol.NearRoundCount) }
+
+// sendChangedKeys tells all members at once if one of checkedCount rounds from the current one on
+// is open and has three keys, and they lack its key or its hint.
+func (w *Worker) sendChangedKeys(checkedCount uint64) {
 	if w.identity == nil {
 		return
 	}
-	configuration := w.identity.Configuration
-	next, isNew := &protocol.MemberKeys{ConfigurationSequence: configuration.Sequence, FirstRound: configuration.RoundAt(w.options.Clock.Now())}, false
-	for offset := range next.Keys {
-		number := next.FirstRound + uint64(offset)
-		key, digest := w.findKey(number)
-		next.Keys[offset] = protocol.MemberKey{PublicKey: key.PublicKey, Hint: protocol.KeysHint(digest[:])}
-		isNew = isNew || digest != attempt.Digest{} && number > w.closedRound && next.Keys[offset] != w.keys.sent.Find(configuration.Sequence, number)
+	sequence, current, isNew := w.identity.Configuration.Sequence, w.identity.Configuration.RoundAt(w.options.Clock.Now()), false
+	for number := max(current, w.closedRound+1); !isNew && number < current+checkedCount; number++ {
+		key := w.findMemberKey(number)
+		isNew = key.Hint != protocol.KeysHint{} && key != w.keys.sent.Find(sequence, number)
 	}
 	if !isNew {
 		return
+	}
+	next := &protocol.MemberKeys{ConfigurationSequence: sequence, FirstRound: current}
+	for offset := range next.Keys {
+		next.Keys[offset] = w.findMemberKey(current + uint64(offset))
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
