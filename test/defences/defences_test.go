@@ -44,6 +44,8 @@ var removals = []removal{
 		"internal/server/aggregator/audit.go", "list.Keys != digest", "$0 && false"),
 	newRemoval("keys change until the take", "internal/member/public", "TestFinalKeysIgnoreLaterFrames",
 		"internal/member/public/session_keys.go", "isFinal && k.selected.round == round", "$0 && false"),
+	newRemoval("keys change without limit", "internal/member/public", "TestGroupCannotRepeatTheWritersWork",
+		"internal/member/public/session_keys.go", "k.changeCount+1", "0"),
 	newRemoval("the latest frame always wins", "test/adversary", "TestOneServerWithOtherKeysCostsNoRound",
 		"internal/member/public/session_keys.go", "announced[0], announced[1])", "announced[1], announced[1])"),
 	newRemoval("audit lists may name other keys", combinePackage, "TestOtherKeysForSomeMembersAreCaught",

@@ -10,6 +10,10 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
+// maxKeyChangeCount bounds the changes of one round's keys: each group's key can arrive, and be replaced.
+// The writer encrypts its entries again at each, which a group must not be able to repeat without limit.
+const maxKeyChangeCount = 2 * ledger.GroupCount
+
 // roundKeys are the three groups' session keys for one round. A missing one is zero.
 type roundKeys struct {
 	round attempt.Round
@@ -23,8 +27,12 @@ type sessionKeys struct {
 	// from any other worker, so no worker can hide the others' keys.
 	older, newer [ledger.GroupCount]*protocol.MemberKeys
 	senders      [ledger.GroupCount]*workerRecord
-	// selected is what the writer has been given.
+	// selected is what the writer has been given, under the configuration with sequence.
 	selected roundKeys
+	sequence uint64
+	// changeCount is the number of changes of selected within its round. isFinal is from the latest selectKeys.
+	changeCount int
+	isFinal     bool
 }
 
 func (c *connection) handleSessionKeys(body []byte) error {
@@ -38,8 +46,11 @@ func (c *connection) handleSessionKeys(body []byte) error {
 		k.older[c.group], k.senders[c.group] = k.newer[c.group], c.worker
 	}
 	k.newer[c.group] = keys
+	changesView := !k.isFinal && k.changeCount < maxKeyChangeCount && k.findBestKeys(k.selected.round) != k.selected
 	k.mutex.Unlock()
-	c.links.onChange()
+	if changesView {
+		c.links.onChange()
+	}
 	return nil
 }
 
@@ -48,15 +59,25 @@ func (k *sessionKeys) selectKeys(tip ledger.Tip, number uint64, isFinal bool) ro
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	round := attempt.Round{LedgerID: tip.LedgerID, ConfigurationHash: tip.Configuration.Hash(), Number: number}
+	k.sequence, k.isFinal = tip.Configuration.Sequence, isFinal
 	if isFinal && k.selected.round == round {
 		return k.selected
 	}
+	if best := k.findBestKeys(round); k.selected.round != round {
+		k.selected, k.changeCount = best, 0
+	} else if best != k.selected && k.changeCount < maxKeyChangeCount {
+		k.selected, k.changeCount = best, k.changeCount+1
+	}
+	return k.selected
+}
+
+// findBestKeys requires the mutex.
+func (k *sessionKeys) findBestKeys(round attempt.Round) roundKeys {
 	var announced [2][ledger.GroupCount]protocol.MemberKey
 	for group := range ledger.GroupCount {
-		announced[0][group], announced[1][group] = k.older[group].Find(tip.Configuration.Sequence, number), k.newer[group].Find(tip.Configuration.Sequence, number)
+		announced[0][group], announced[1][group] = k.older[group].Find(k.sequence, round.Number), k.newer[group].Find(k.sequence, round.Number)
 	}
-	k.selected = selectByHints(round, announced[0], announced[1])
-	return k.selected
+	return selectByHints(round, announced[0], announced[1])
 }
 
 // selectByHints takes each group's key from older or from newer, so that the most hints agree. One

@@ -61,3 +61,33 @@ func TestFinalKeysIgnoreLaterFrames(t *testing.T) {
 	testutil.RequireEqual(t, "final key", k.selectKeys(tip, round, true).keys[0], attempt.PublicKey{1})
 	testutil.RequireEqual(t, "key before the margin", k.selectKeys(tip, round, false).keys[0], attempt.PublicKey{2})
 }
+
+// The writer encrypts its entries again for each new key. A group that could change its key without
+// limit would saturate a processor exactly when the member has entries.
+func TestGroupCannotRepeatTheWritersWork(t *testing.T) {
+	const frameCount = 1000
+	for name, keyCount := range map[string]int{"one key": 1, "a new key in every frame": frameCount} {
+		s := newFixture(t)
+		s.runRounds(8)
+		// A round's keys can change from the send of the previous round on.
+		for round, tickCount := s.getView().NextRound, 0; s.getView().NextRound == round && tickCount < 100; tickCount++ {
+			s.RunTick(s.Tick)
+		}
+		previous, viewCount := s.getView(), 0
+		s.options.OnChange = func() { viewCount++ }
+		sender := &connection{links: s.links, worker: s.links.keys.senders[0]}
+		for index := range frameCount {
+			keys := protocol.MemberKeys{FirstRound: previous.NextRound}
+			keys.Keys[0].PublicKey = attempt.PublicKey{1, byte(index % keyCount), byte(index % keyCount >> 8)}
+			testutil.RequireSuccess(t, sender.handleSessionKeys(keys.Encode()))
+		}
+		if limit := min(keyCount, maxKeyChangeCount); viewCount != limit {
+			t.Errorf("%s: %d frames cause %d views, expected %d", name, frameCount, viewCount, limit)
+		}
+		flooded := s.getView()
+		s.publishView()
+		if flooded.SessionKeys == previous.SessionKeys || s.getView().SessionKeys != flooded.SessionKeys {
+			t.Errorf("%s: the keys are %x, %x after the frames and then %x, expected one change", name, previous.SessionKeys, flooded.SessionKeys, s.getView().SessionKeys)
+		}
+	}
+}
