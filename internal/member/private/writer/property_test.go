@@ -69,9 +69,6 @@ func TestRandomEventsKeepEveryAnswerTrue(t *testing.T) {
 			s.h.view.NextRound += 2 * 60 // beyond clientClockTolerance
 			s.h.runRounds(1)
 			s.addRequests(1)
-			if s.hasLostEntrySecret { // TestKnownIssueRecordStaysHeldAfterTheLossOfTheKeyFile
-				s.h.submitAll(SubmissionInput{Recipients: []string{"member-1"}, Body: []byte("after the last event")})
-			}
 			s.h.drainQueue()
 			s.readStates()
 			if last := s.requests[len(s.requests)-1]; !last.states[StateSaved] && (s.statesTimes || last.IdempotencyKey == "") {
