@@ -102,4 +102,5 @@ One ordering key for all live events beside a list was a wrong reading of the ta
   The estimate had counted on deleting the indexes of pruned blocks, the horizons, the markers and the reconciliation of lists, about 2,600 lines. They serve public entries, which carry no tag that their
   author could recognize, and the data of the first two releases. They can go once an attempt has room for such a tag, or once a replicated outbox makes a lost one a rare, explicit event.
 - **Eight writes a round** bound single records to different shippers, since one entry can have only one set of recipients. At Poisson arrivals of 6 a second, the queue alone delays some records by two rounds.
-- **A saved record can stay held** after its author loses the disk and cannot read its earlier entries, until that author's next record to the recipient, or for 100,000 blocks.
+- **A saved record can stay held** after its author loses the disk and skips the blocks of its earlier entries, until that author's next record to the recipient, or for 100,000 blocks.
+  [A replaced key file](bugs/held-after-a-new-key-file.md) no longer causes that.

@@ -95,6 +95,16 @@ func (c *Configuration) PreviewChange(change *Change, blockRound uint64) (*Confi
 	if index := slices.IndexFunc(newMembers, func(m Member) bool { return m.Revoked }); index >= 0 {
 		return nil, fmt.Errorf("admitted or rotated member %q is marked as revoked", newMembers[index].Name)
 	}
+	unreplacedNames := make(map[string]bool)
+	for _, member := range change.Rotate {
+		unreplacedNames[member.Name] = true
+	}
+	for _, name := range change.Replace {
+		if !unreplacedNames[name] {
+			return nil, fmt.Errorf("replace names %q, expected each rotated member at most once", name)
+		}
+		unreplacedNames[name] = false
+	}
 	if err := c.updateMembers(next.Members, change); err != nil {
 		return nil, err
 	}

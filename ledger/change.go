@@ -12,7 +12,8 @@ import (
 // over 7,000 members with the longest names.
 const MaxChangeSize = 1 << 20
 
-// The format versions of a change that admits or activates pending members, and of one that names a protocol.
+// The format versions of a change that admits or activates pending members, and of one that names a
+// protocol or replaces a key file.
 const activationVersion, protocolVersion = 2, 3
 
 // Change turns one configuration into the next. See [Configuration.Apply].
@@ -31,6 +32,9 @@ type Change struct {
 	Activate []uint32
 	// Protocol, unless 0, is the version of the wire protocol to which all nodes switch.
 	Protocol uint32
+	// Replace names the members of Rotate whose key file is newly generated. They cannot read
+	// their earlier entries, so their recipients stop waiting for records that precede the change.
+	Replace []string
 	// Signatures are by the base configuration's operators, of SigningDigest.
 	Signatures [GroupCount]Signature
 }
@@ -49,7 +53,7 @@ func (c *Change) Hash() Hash {
 
 // getVersion returns the earliest format version that can express c.
 func (c *Change) getVersion() int {
-	if c.Protocol != 0 {
+	if c.Protocol != 0 || len(c.Replace) > 0 {
 		return protocolVersion
 	}
 	isPending := func(m Member) bool { return m.Pending }
@@ -84,7 +88,7 @@ func (c *Change) appendProposal(buffer []byte) []byte {
 		buffer = appendList(buffer, c.Activate, binary.BigEndian.AppendUint32)
 	}
 	if version >= protocolVersion {
-		buffer = binary.BigEndian.AppendUint32(buffer, c.Protocol)
+		buffer = appendList(binary.BigEndian.AppendUint32(buffer, c.Protocol), c.Replace, appendString)
 	}
 	return buffer
 }
@@ -135,6 +139,7 @@ func (c *Change) UnmarshalBinary(data []byte) error {
 	}
 	if version >= protocolVersion {
 		change.Protocol = d.readUint32()
+		change.Replace = readList(d, "replaced key file count", len(change.Rotate), d.readName)
 	}
 	if err := change.checkCanonicalVersion(version); err != nil {
 		d.setError("%w", err)
@@ -155,12 +160,13 @@ type changeJSON struct {
 	Revoke     []string              `json:"revoke,omitempty"`
 	Activate   []uint32              `json:"activate,omitempty"`
 	Protocol   uint32                `json:"protocol,omitzero"`
+	Replace    []string              `json:"replace,omitempty"`
 	Signatures groupArray[Signature] `json:"signatures,omitzero"`
 }
 
 // MarshalJSON implements [json.Marshaler].
 func (c Change) MarshalJSON() ([]byte, error) {
-	return json.Marshal(changeJSON{c.getVersion(), c.BaseHash, c.Parameters, c.Groups, c.Admit, c.Rotate, c.Revoke, c.Activate, c.Protocol, c.Signatures})
+	return json.Marshal(changeJSON{c.getVersion(), c.BaseHash, c.Parameters, c.Groups, c.Admit, c.Rotate, c.Revoke, c.Activate, c.Protocol, c.Replace, c.Signatures})
 }
 
 // UnmarshalJSON implements [json.Unmarshaler].
@@ -174,7 +180,7 @@ func (c *Change) UnmarshalJSON(data []byte) error {
 	if err := decodeDocument("change", data, &form, &form.Version, protocolVersion); err != nil {
 		return err
 	}
-	change := Change{form.BaseHash, form.Parameters, form.Groups, form.Admit, form.Rotate, form.Revoke, form.Activate, form.Protocol, form.Signatures}
+	change := Change{form.BaseHash, form.Parameters, form.Groups, form.Admit, form.Rotate, form.Revoke, form.Activate, form.Protocol, form.Replace, form.Signatures}
 	if err := change.checkCanonicalVersion(form.Version); err != nil {
 		return fmt.Errorf("decode change: %w", err)
 	}

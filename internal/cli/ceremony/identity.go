@@ -51,6 +51,8 @@ type Identity struct {
 	PublicKey     ledger.PublicKey   `json:"public_key,omitzero"`
 	SealKey       ledger.PublicKey   `json:"seal_key,omitzero"`
 	EncryptionKey envelope.PublicKey `json:"encryption_key,omitzero"`
+	// IsRotated means that a member's key file also has earlier keys.
+	IsRotated bool `json:"rotated,omitempty"`
 	// Signature, by PublicKey, proves possession of that key and detects edits.
 	// It does not show who sent the file. An encryption key carries its own proof.
 	Signature ledger.Signature `json:"signature,omitzero"`

@@ -49,6 +49,7 @@ func RotateKey(keyPath string, random io.Reader) (Identity, error) {
 		if err := keyring.Rotate(added); err != nil {
 			return Identity{}, err
 		}
+		identity.IsRotated = identity.Role == RoleMember
 		return identity, keyring.Save(resolvedPath)
 	})
 }
@@ -96,6 +97,7 @@ func newIdentity(subject Subject, keyring *config.Keyring) (Identity, error) {
 		identity.EncryptionKey = getLast(keyring.GroupKeys).PublicKey()
 	case !isGroup && len(keyring.SigningKeys) > 0 && isMember == (len(keyring.SealKeys) > 0):
 		if isMember {
+			identity.IsRotated = len(keyring.SigningKeys) > 1
 			identity.SealKey = ledger.PublicKey(getLast(keyring.SealKeys).PublicKey().Bytes())
 		}
 		key := getLast(keyring.SigningKeys)

@@ -95,7 +95,9 @@ func (p *Proposal) buildIdentityChange(base *ledger.Configuration) (*ledger.Chan
 	}
 	for _, identity := range p.Update {
 		if identity.Role == RoleMember {
-			change.Rotate = append(change.Rotate, identity.toMember())
+			if change.Rotate = append(change.Rotate, identity.toMember()); !identity.IsRotated {
+				change.Replace = append(change.Replace, identity.Name)
+			}
 		} else {
 			errs = append(errs, updateGroup(draft, identity))
 		}

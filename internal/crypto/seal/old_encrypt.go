@@ -83,6 +83,20 @@ func (p Parties) prepareEntries(l layer, seed [32]byte, content []byte, entryCou
 	if count := len(p.Recipients); count < 1 || count > MaxRecipientCount {
 		return nil, fmt.Errorf("record has %d recipients, expected 1 to %d", count, MaxRecipientCount)
 	}
+	secret, entries := p.deriveMessageSecret(seed, content), make([]preparedEntry, entryCount)
+	for index := range entries {
+		if err := entries[index].generateKeys(p, l, deriveEntrySeed(secret, index)); err != nil {
+			return nil, err
+		}
+	}
+	return entries, nil
+}
+
+func deriveEntrySeed(messageSecret [32]byte, index int) [32]byte {
+	return computeMAC(messageSecret[:], "seal/entry-seed", []byte{byte(index)})
+}
+
+func (p Parties) deriveMessageSecret(seed [32]byte, content []byte) [32]byte {
 	if p.AuthorSecret != [32]byte{} || p.Nonce != [32]byte{} {
 		seed = computeMAC(seed[:], "seal/message-seed", p.AuthorSecret[:], p.Nonce[:])
 	}
@@ -93,13 +107,7 @@ func (p Parties) prepareEntries(l layer, seed [32]byte, content []byte, entryCou
 	for _, recipient := range p.Recipients {
 		inputs = append(inputs, recipient[:])
 	}
-	secret, entries := computeMAC(seed[:], "seal/record-secret", inputs...), make([]preparedEntry, entryCount)
-	for index := range entries {
-		if err := entries[index].generateKeys(p, l, computeMAC(secret[:], "seal/entry-seed", []byte{byte(index)})); err != nil {
-			return nil, err
-		}
-	}
-	return entries, nil
+	return computeMAC(seed[:], "seal/record-secret", inputs...)
 }
 
 // encryptStream signs, splits and encrypts a result of buildStream.

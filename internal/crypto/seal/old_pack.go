@@ -42,11 +42,7 @@ func computeMaskedCommitment(keys Keys, bindings []byte, leafCount int, root led
 }
 
 func (m *Message) decodePack() ([]OpenedRecord, PackProver, error) {
-	var contents []byte
-	for _, fragment := range m.fragments {
-		contents = append(contents, fragment.getData()...)
-	}
-	records, padding, err := parseRecords(contents, len(IDKey{}), getExpansionLimit(len(m.fragments)), m.opener.Yield)
+	records, padding, err := parseRecords(m.joinParts(), len(IDKey{}), getExpansionLimit(len(m.fragments)), m.opener.Yield)
 	if err != nil {
 		return nil, nil, err
 	}

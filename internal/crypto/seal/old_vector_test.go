@@ -5,8 +5,10 @@ import (
 	"crypto/ecdh"
 	"crypto/ed25519"
 	"encoding/json"
+	"fmt"
 	"os"
 	"reflect"
+	"slices"
 	"testing"
 
 	"meridian.example/meridian/internal/must"
@@ -118,6 +120,11 @@ func checkPackVector(t *testing.T, path string) {
 		for index, record := range records {
 			testutil.RequireEqual(t, "ID", record.ID, v.IDs[index])
 			testutil.RequireEqual(t, "body", string(record.Body), string(v.Bodies[index]))
+		}
+		message, parties := must.Get(Opener{LedgerID: v.LedgerID}.AssembleMessage(fragments)), newRequest(nil, 1, 2).Parties
+		for index, entry := range v.Entries {
+			_, isFound := message.FindKeySeed(entry, newDrafts(v.Bodies...)[0].Seed, slices.Values([]Parties{newRequest(nil, 1).Parties, parties}))
+			testutil.RequireEqual(t, fmt.Sprint("the key seed of entry ", index, " is found"), isFound, true)
 		}
 	}
 }

@@ -160,6 +160,9 @@ func (h proofHandler) buildAuthorshipProof(id ledger.Hash, statement string) (_ 
 	}
 	oneTimeKey, err := h.node.Writer().GetOneTimeKey(receipt.Entry)
 	if errors.Is(err, writer.ErrNotFound) {
+		oneTimeKey, err = h.node.Writer().RecoverOneTimeKey(id, receipt.Entry)
+	}
+	if errors.Is(err, writer.ErrNotFound) {
 		return nil, false, newError(http.StatusNotFound, "this node's outbox has no one-time key for entry %s; after the loss of an outbox, repeating the request may recover it", id)
 	} else if err != nil {
 		return nil, false, err

@@ -22,6 +22,9 @@ const AcknowledgedName = "acknowledged-v1"
 // ReportedLossName is the file of the outbox that repeats the sent archive's report of a lost outbox.
 const ReportedLossName = "reported-loss-v1"
 
+// ReplicationName is the file of the outbox with the promise of a member's machine to its other machines.
+const ReplicationName = "replication-v1"
+
 // BackupPolicy tells whether a backup needs a file.
 type BackupPolicy uint8
 
@@ -52,6 +55,7 @@ var contentRules = []contentRule{
 		`.*`+regexp.QuoteMeta(vfs.TemporarySuffix),
 		// Old votes would make a restored replica claim knowledge that it has lost.
 		ConsensusName,
+		`outbox/`+ReplicationName,
 		ProtocolPrefix+`\d+`,
 		`ledger/earlier-.*`,
 		`ledger/.*\.unexpired`,

@@ -136,21 +136,25 @@ func (t *Transaction) releasePacks(run *storedRun, maxEntryCount int, to *delive
 }
 
 // StoreRuns follows the entries of block, whose time is blockTime. It ends the holds that have expired,
-// and those of the authors that block revokes. Their records' cursors follow the block's last entry, and
-// depend on no other author, which may be blocked.
+// and those of the authors that block revokes or gives a new key file. Their records' cursors follow the
+// block's last entry, and depend on no other author, which may be blocked.
 func (t *Transaction) StoreRuns(block *ledger.Block, blockTime time.Time) error {
 	var ended []*storedRun
+	var endedAuthors []string
+	if block.Change != nil {
+		endedAuthors = slices.Concat(block.Change.Revoke, block.Change.Replace)
+	}
 	holds := t.listHolds()
 	for index, hold := range holds {
 		isExpired := hold.FirstHeight+MaxHoldBlockCount <= block.Header.Height || len(holds)-index > maxHoldCount
-		if !isExpired && (block.Change == nil || len(block.Change.Revoke) == 0) {
+		if !isExpired && len(endedAuthors) == 0 {
 			break
 		}
 		run, err := t.loadRun(hold.Author)
 		if err != nil {
 			return err
 		}
-		if isExpired || slices.Contains(block.Change.Revoke, run.AuthorName) {
+		if isExpired || slices.Contains(endedAuthors, run.AuthorName) {
 			ended = append(ended, run)
 		}
 	}

@@ -25,19 +25,51 @@ func TestRecordsKeepTheirOneTimeKeysWithoutTheOutbox(t *testing.T) {
 	}
 }
 
-func TestKnownIssueRecordOfAnEarlierReleaseLosesItsOneTimeKeyWithTheOutbox(t *testing.T) {
+func TestRecordOfTheFirstReleaseRegainsItsOneTimeKey(t *testing.T) {
 	t.Parallel()
 	h, record, id := restoreBeforeVersion1Record(t, 0)
 	h.expectRepetition([]ledger.Hash{id}, record)
-	h.expectOneTimeKey(id) // The first release's records are found by sealing them again.
-	h = newEarlierReleaseHarness(t, 2)
+	h.expectOneTimeKey(id)
+}
+
+func TestRecordsOfLaterReleasesRegainTheirOneTimeKeys(t *testing.T) {
+	t.Parallel()
+	for name, record := range map[string]SubmissionInput{"one entry": mixedBatch[2], "several entries": newIncompressibleRecord(1, 3000)} {
+		for _, hasNonce := range []bool{false, true} {
+			h := newEarlierReleaseHarness(t, 10)
+			p, draft := h.prepareVersion2Record(record)
+			if h.runRounds(2); hasNonce {
+				p.Nonce = computeSealNonce(h.chain.Tip.Height)
+			}
+			h.runRounds(3)
+			sealed := must.Get(p.EncryptRecord(draft))
+			for _, next := range sealed {
+				h.sendRound()
+				h.certifyRound(next.Entry)
+			}
+			h.changeOwnKey(false)
+			h.restartMember(memfs.New(2))
+			_, err := h.writer.RecoverOneTimeKey(sealed[0].ID(), sealed[0].Entry)
+			testutil.RequireEqual(t, name+": error before the repetition", err, ErrNotFound)
+			h.expectRepetition([]ledger.Hash{sealed[0].ID()}, record)
+			for _, next := range sealed {
+				testutil.RequireEqual(t, name+": key seed", [32]byte(must.Get(h.writer.RecoverOneTimeKey(sealed[0].ID(), next.Entry)).Seed()), next.KeySeed)
+			}
+		}
+	}
+}
+
+// The second and the third release drew random nonces, which only their outbox stored.
+func TestKnownIssueRecordWithARandomNonceLosesItsOneTimeKeyWithTheOutbox(t *testing.T) {
+	t.Parallel()
+	h := newEarlierReleaseHarness(t, 2)
 	p, draft := h.prepareVersion2Record(mixedBatch[2])
+	p.Nonce = [32]byte{1}
 	sealed := must.Get(p.EncryptRecord(draft))[0]
-	h.chain.Version2Height = h.chain.Tip.Height + 1
 	h.sendRound()
 	h.certifyRound(sealed.Entry)
 	h.restartMember(memfs.New(2))
 	h.expectRepetition([]ledger.Hash{sealed.ID()}, mixedBatch[2])
-	_, err := h.writer.GetOneTimeKey(sealed.Entry)
+	_, err := h.writer.RecoverOneTimeKey(sealed.ID(), sealed.Entry)
 	testutil.ExpectFailure(t, ErrNotFound, err)
 }

@@ -22,12 +22,13 @@ const roundsPerDay = 24 * 3600
 func (h *harness) changeOwnKey(isReplaced bool) {
 	member, keys := h.chain.NewMember("member-0", int(h.chain.Tip.Height))
 	keys.EntrySecret = member.SealKey
-	h.appendChange(&ledger.Change{Rotate: []ledger.Member{member}})
+	change := &ledger.Change{Rotate: []ledger.Member{member}}
 	if isReplaced {
-		h.keyring = newKeyring(keys)
+		h.keyring, change.Replace = newKeyring(keys), []string{member.Name}
 	} else {
 		h.requireSuccess(h.keyring.Rotate(newKeyring(keys)))
 	}
+	h.appendChange(change)
 }
 
 // newPruningHarness returns a harness with an archive, whose ledger copy retains 4 blocks.

@@ -40,7 +40,6 @@ type eventSequence struct {
 	// Days pass only if the client states its times, since the node cannot notice these restores.
 	statesTimes         bool
 	hasPendingRotations bool
-	hasLostEntrySecret  bool
 }
 
 // TestRandomEventsKeepEveryAnswerTrue checks that no request is saved twice, that "cancelled" and
@@ -93,11 +92,7 @@ func (s *eventSequence) applyEvent() {
 		{"cancel", 10, s.cancelRequest},
 		{"reseal", 2, s.rotateRecipientKey},
 		{"rotate", 2, func() { h.changeOwnKey(false); s.keyBackup = nil; s.restartProcess(h.backUpOutbox()) }},
-		{"replace key", 1, func() {
-			h.changeOwnKey(true)
-			s.keyBackup, s.hasLostEntrySecret = nil, true
-			s.restartProcess(h.backUpOutbox())
-		}},
+		{"replace key", 1, func() { h.changeOwnKey(true); s.keyBackup = nil; s.restartProcess(h.backUpOutbox()) }},
 		{"back up", 5, func() { s.backups = append(s.backups, h.backUpOutbox()) }},
 		{"restore", 4, func() { s.replaceDisk(s.selectBackup()) }},
 		{"lose disk", 2, func() { s.replaceDisk(memfs.New(2)) }},

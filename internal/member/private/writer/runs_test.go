@@ -373,14 +373,23 @@ func TestRunWithTheHoleOfALostOutboxIsNotExtended(t *testing.T) {
 	testutil.RequireEqual(t, "delivered records", len(h.readInbox(newKeyring(h.chain.Members[1]))), 3)
 }
 
-// A saved record must reach its recipient. Its predecessor is lost with the outbox and the key file.
-func TestKnownIssueRecordStaysHeldAfterTheLossOfTheKeyFile(t *testing.T) {
+// The predecessor of a saved record is lost with the outbox and the key file.
+func TestReplacedKeyFileEndsTheHoldsOfItsMember(t *testing.T) {
+	t.Parallel()
+	h := newPortHarness(t, 0)
+	records, _, _ := h.leaveHole()
+	h.changeOwnKey(true)
+	for _, recipient := range h.chain.Members[1:3] {
+		testutil.RequireEqual(t, "FollowsGap", h.expectInbox(recipient, records[0], records[2])[1].FollowsGap, true)
+	}
+}
+
+// A saved record must reach its recipient. Its predecessor is lost with the outbox, and the node skips its block.
+func TestKnownIssueRecordStaysHeldAfterALostDiskAndACheckpoint(t *testing.T) {
 	t.Parallel()
 	h, errHeld := newPortHarness(t, 0), errors.New("a saved record is not in the inbox")
 	h.leaveHole()
-	h.view.Admission.Allowance = 0
-	h.changeOwnKey(true)
-	h.view.Admission.Allowance = ledger.DefaultWriteCount
+	h.loseDerivedData(h.chain.GetCheckpoint(h.chain.Tip.Height))
 	h.restartMember(memfs.New(2))
 	h.runRounds(30)
 	var result error
