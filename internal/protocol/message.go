@@ -16,6 +16,7 @@ type Message struct {
 	CountSum        *CountSum                `cbor:"20,keyasint,omitzero"`
 	SessionStep     *SessionStep             `cbor:"21,keyasint,omitzero"`
 	WorkerTable     *WorkerTable             `cbor:"5,keyasint,omitzero"`
+	TableRequest    *TableRequest            `cbor:"25,keyasint,omitzero"`
 	Endorsement     *Endorsement             `cbor:"7,keyasint,omitzero"`
 	Height          *HeightMessage           `cbor:"8,keyasint,omitzero"`
 	RecoveryRequest *RecoveryRequest         `cbor:"9,keyasint,omitzero"`

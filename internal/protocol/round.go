@@ -19,6 +19,20 @@ type Verdict struct {
 	AcceptedHash ledger.Hash
 	// Outcomes has one Outcome for each item of the list.
 	Outcomes []byte
+	Route    TableRoute
+}
+
+// MaskKey is the AES-256 key of a keystream that hides a worker's table from the other workers.
+type MaskKey [32]byte
+
+// TableRoute tells a worker where to send its table. The zero value means whole and unmasked, to the aggregator.
+type TableRoute struct {
+	_ struct{} `cbor:",toarray"`
+	// Reducers has, for each slice of the table, the index of the server that sums it.
+	Reducers []uint8
+	// ContributorCount is the number of workers that send a table.
+	ContributorCount uint8
+	MaskKey          MaskKey
 }
 
 // CountSum is the sum of a worker's accepted count shares. It stays in its group.
@@ -42,10 +56,23 @@ type SessionStep struct {
 	Message               combine.Message
 }
 
-// WorkerTable is the XOR of a worker's accepted shares.
+// WorkerTable is one slice of the XOR of the accepted shares of Contributors. It stays in its group.
 type WorkerTable struct {
 	_            struct{} `cbor:",toarray"`
 	Round        uint64
 	AcceptedHash ledger.Hash
-	Cells        []byte
+	// Aggregator is the index of the replica that sent the verdicts. Any other recipient is a reducer.
+	Aggregator, SliceIndex uint8
+	Contributors           []uint8
+	// ContributorCount is that of the TableRoute.
+	ContributorCount uint8
+	Cells            []byte
+}
+
+// TableRequest asks a worker to send slices of its table directly to the aggregator.
+type TableRequest struct {
+	_            struct{} `cbor:",toarray"`
+	Round        uint64
+	AcceptedHash ledger.Hash
+	SliceIndices []uint8
 }

@@ -143,11 +143,21 @@ type Proposal struct {
 	Change     *ledger.Change
 }
 
+// ProposalReference is a Proposal with the hash of its candidate, which the recipient gets from its own group.
+type ProposalReference struct {
+	_             struct{} `cbor:",toarray"`
+	CandidateHash ledger.Hash
+	Signatures    [ledger.GroupCount]ledger.Signature
+	Change        *ledger.Change
+}
+
 // HeightMessage is a step toward the certified block at Height.
 type HeightMessage struct {
 	_         struct{} `cbor:",toarray"`
 	Height    uint64
 	Consensus *consensus.Message
+	// Reference, unless nil, stands for Consensus.Proposal.
+	Reference *ProposalReference
 	// Shares are the decryption shares of the sender's group for the decided batch.
 	Shares []byte
 	// Signature is the sender's signature of the block.

@@ -115,6 +115,7 @@ func listPeers(identity *protocol.Identity) []ledger.ServerID {
 // configureLinks rebuilds the links after a change from the previous identity.
 // Connections whose keys and address are unchanged stay open.
 func (s *Server) configureLinks(previous *protocol.Identity) {
+	s.resetReducerLinks()
 	obsolete := s.links
 	s.links = nil
 	for _, id := range listPeers(s.identity) {

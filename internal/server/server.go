@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -130,6 +131,8 @@ type Server struct {
 	detector   *liveness.Detector
 	elector    *liveness.Elector
 	links      []*link
+	// reducerLinks is indexed by the peer's index in this group.
+	reducerLinks [math.MaxUint8 + 1]*link
 	// obsoleteLinks lead to the servers that a change has removed.
 	obsoleteLinks []*link
 	// loopback holds the messages that the server has sent to itself.

@@ -164,6 +164,10 @@ func (s *simulation) observeMessage(c *socket, body []byte) {
 		s.rounds.recordKeys(p.machine.group, message.KeyAnnouncement)
 	case message.SessionStep != nil:
 		s.rounds.checkSessionStep(p, c.remote.group, message.SessionStep)
+	case message.TableRequest != nil:
+		s.countEvent("round/table request")
+	case message.Endorsement != nil:
+		s.votes.recordEndorsement(message.Endorsement)
 	case message.Height != nil:
 		s.votes.checkMessage(p, message.Height)
 		s.interruptOrdering(p.machine)

@@ -19,6 +19,8 @@ import (
 type voteChecker struct {
 	sim        *simulation
 	signatures map[voteKey]consensus.Vote
+	// endorsedCandidates holds the encoded candidates by their hash.
+	endorsedCandidates map[ledger.Hash][]byte
 	// candidates holds the proposed candidates by value hash.
 	candidates map[ledger.Hash]*protocol.Candidate
 	decisions  map[uint64]*decision
@@ -103,7 +105,10 @@ func (c *voteChecker) checkSentDecision(sender *machine, height uint64, sent *co
 }
 
 func newVoteChecker(s *simulation) voteChecker {
-	return voteChecker{sim: s, signatures: map[voteKey]consensus.Vote{}, candidates: map[ledger.Hash]*protocol.Candidate{}, decisions: map[uint64]*decision{}}
+	return voteChecker{
+		sim: s, signatures: map[voteKey]consensus.Vote{}, endorsedCandidates: map[ledger.Hash][]byte{},
+		candidates: map[ledger.Hash]*protocol.Candidate{}, decisions: map[uint64]*decision{},
+	}
 }
 
 func (c *voteChecker) checkMessage(p *process, message *protocol.HeightMessage) {
@@ -121,8 +126,8 @@ func (c *voteChecker) checkMessage(p *process, message *protocol.HeightMessage) 
 			s.reportViolation(PropertyDurability, "%s is ready and reports a lost disk at height %d", p.machine.name, height)
 		}
 		p.machine.hasLostVotes = p.machine.hasLostVotes && m.HasLostDisk && m.Prevote == nil && m.Precommit == nil
-		if m.Proposal != nil && m.Prevote != nil {
-			c.recordProposal(m)
+		if m.Prevote != nil {
+			c.recordProposal(m, message.Reference)
 		}
 		c.recordVote(voteKey{"prevote", height, m.View, sender}, m.Prevote)
 		if key := (voteKey{"precommit", height, m.View, sender}); c.recordVote(key, m.Precommit) {
@@ -146,13 +151,24 @@ func (c *voteChecker) checkMessage(p *process, message *protocol.HeightMessage) 
 	}
 }
 
-func (c *voteChecker) recordProposal(m *consensus.Message) {
-	if c.candidates[m.Prevote.ValueHash] != nil {
-		return
+// recordEndorsement keeps the candidate to which a proposal may refer.
+func (c *voteChecker) recordEndorsement(endorsement *protocol.Endorsement) {
+	if endorsement.Candidate != nil {
+		c.endorsedCandidates[endorsement.Hash] = endorsement.Candidate
 	}
+}
+
+func (c *voteChecker) recordProposal(m *consensus.Message, reference *protocol.ProposalReference) {
 	var proposal protocol.Proposal
+	switch {
+	case c.candidates[m.Prevote.ValueHash] != nil || m.Proposal == nil && reference == nil:
+		return
+	case reference != nil:
+		proposal = protocol.Proposal{Candidate: c.endorsedCandidates[reference.CandidateHash], Change: reference.Change}
+	default:
+		must.Succeed(codec.Unmarshal(m.Proposal.Data, &proposal))
+	}
 	candidate := new(protocol.Candidate)
-	must.Succeed(codec.Unmarshal(m.Proposal.Data, &proposal))
 	must.Succeed(codec.Unmarshal(proposal.Candidate, candidate))
 	c.candidates[m.Prevote.ValueHash] = candidate
 	if candidate.Table == ledger.TableAbsent {

@@ -98,7 +98,7 @@ var otherMutations = []mutation{
 		"internal/server/aggregator/bundle.go", "acceptedCount >= a.Configuration.MinParticipants()", "acceptedCount >= 1",
 	)),
 	newMutation("aggregator sends a partial sum", PropertyTable, testutil.ReplaceSource(
-		"internal/server/aggregator/session.go", "removeServer(&r.missingTables, sender)", "r.missingTables = nil",
+		"internal/protocol/reduction/collector.go", "c.missing[index] = remaining", "$0[:0]",
 	)),
 	newMutation("worker keeps excluded shares", PropertyTable, testutil.ReplaceSource(
 		"internal/protocol/submission/release.go", "accumulator.RemoveEarly(share)", "_ = share",

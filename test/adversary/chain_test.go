@@ -32,8 +32,8 @@ type proposedValue struct {
 func (c *coalition) becomeProposer() {
 	round := c.GetRound() + 1
 	c.FilterSent(func(frame *lockstep.Frame) {
-		if h := frame.Height; c.GetRound() == round && frame.From.Server != c.servers[0] && h != nil && h.Consensus != nil && h.Consensus.Proposal != nil {
-			h.Consensus.Proposal.Data = nil
+		if h := frame.Height; c.GetRound() == round && frame.From.Server != c.servers[0] && h != nil && h.Consensus != nil && (h.Consensus.Proposal != nil || h.Reference != nil) {
+			h.Consensus.Proposal, h.Reference = &consensus.Value{Proposer: frame.From.Server}, nil
 		}
 	})
 	c.RunRounds(1)

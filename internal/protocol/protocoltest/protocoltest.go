@@ -93,7 +93,7 @@ func listMessageSamples(chain *ledgertest.Chain) []Sample {
 		return Sample{name, protocol.KindServerMessage, codec.Marshal(&message)}
 	}
 	list := SignAuditList(chain.Fixture, ledger.ServerID{Group: 1, Index: 1}, attempt.Digest{9}, protocol.AuditItem{Member: 2, Digest: [32]byte{4}, Tag: [16]byte{5}})
-	table := &protocol.WorkerTable{Round: Round, AcceptedHash: ledger.Hash{6}, Cells: []byte("cells")}
+	table := &protocol.WorkerTable{Round: Round, AcceptedHash: ledger.Hash{6}, Aggregator: 1, SliceIndex: 2, Contributors: []uint8{3}, ContributorCount: 4, Cells: []byte("cells")}
 	proposal, hash := SignProposal(chain.Fixture, codec.Marshal(&protocol.Candidate{
 		Round: Round, ParticipantCount: 4, Table: ledger.TableShort, Requests: [...]admission.Request{{Gap: 1, LeadRounds: 2}, {Gap: 3, LeadRounds: 4}, {}}, WitnessedHeight: 2,
 		Workers: [ledger.GroupCount][]uint8{{0}, {0, 1}, {0, 1, 2}}, Ciphertexts: [][]byte{[]byte("ciphertext")},
@@ -113,10 +113,12 @@ func listMessageSamples(chain *ledgertest.Chain) []Sample {
 		newSample("CountSum", protocol.Message{CountSum: &protocol.CountSum{Round: Round, AcceptedHash: table.AcceptedHash}}),
 		newSample("SessionStep", protocol.Message{SessionStep: &protocol.SessionStep{Round: Round, Committee: protocol.Committee{0, 1, 2}, Message: combine.Message{Body: []byte("step")}}}),
 		newSample("WorkerTable", protocol.Message{WorkerTable: table}),
+		newSample("TableRequest", protocol.Message{TableRequest: &protocol.TableRequest{Round: Round, AcceptedHash: table.AcceptedHash, SliceIndices: []uint8{2}}}),
 		newSample("Endorsement", protocol.Message{Endorsement: &protocol.Endorsement{Round: Round, Hash: hash, Signature: proposal.Signatures[0], Candidate: proposal.Candidate}}),
 		newSample("Height", protocol.Message{Height: &protocol.HeightMessage{
 			Height: 1, Consensus: &consensus.Message{Height: 1, Proposal: &consensus.Value{Data: codec.Marshal(proposal)}},
-			Shares: []byte("shares"), Signature: &chain.Blocks[0].Certificate[1].Signature,
+			Reference: &protocol.ProposalReference{CandidateHash: hash, Signatures: proposal.Signatures},
+			Shares:    []byte("shares"), Signature: &chain.Blocks[0].Certificate[1].Signature,
 		}}),
 		newSample("RecoveryRequest", protocol.Message{RecoveryRequest: &protocol.RecoveryRequest{Nonce: [16]byte{10}}}),
 		newSample("RecoveryReply", protocol.Message{RecoveryReply: &consensus.RecoveryReply{Nonce: [16]byte{10}, IsInitialized: true, Height: 1}}),

@@ -125,15 +125,7 @@ func (a *Aggregator) sendVerdicts(r *round, bundles [ledger.GroupCount]*protocol
 	default:
 		r.setVoid(telemetry.VoidTooFewParticipants, r.audit.findShortGroup(a.Configuration.MinParticipants()))
 	}
-	isVoid := r.failure != ""
-	for index, list := range bundles[a.Self.Group].Lists {
-		worker, outcomes := ledger.ServerID{Group: a.Self.Group, Index: list.Worker}, r.audit.outcomes[a.Self.Group][index]
-		a.Send(&protocol.Message{Verdict: &protocol.Verdict{Round: r.number, ListSignature: list.Signature, IsVoid: isVoid, AcceptedHash: r.audit.acceptedHash, Outcomes: outcomes}}, worker)
-		if !isVoid && slices.Contains(outcomes, byte(protocol.OutcomeAccepted)) {
-			r.missingTables = append(r.missingTables, worker)
-		}
-	}
-	r.missingCounts = slices.Clone(r.missingTables)
+	a.requestTables(r, bundles[a.Self.Group].Lists)
 	a.Recorder.RecordStage(telemetry.StageAudit, a.Configuration, r.number)
 	a.checkExclusion(r)
 	a.recordPresence(r, bundles)

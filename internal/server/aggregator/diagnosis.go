@@ -50,7 +50,7 @@ func (a *Aggregator) DiagnoseRound(number uint64) (reason telemetry.VoidReason, 
 		return r.failure, r.suspect
 	case r.isEndorsed:
 		return telemetry.VoidNotOrdered, telemetry.UnknownGroup
-	case len(r.missingCounts) > 0 || len(r.missingTables) > 0:
+	case len(r.missingCounts) > 0 || r.tables != nil:
 		return telemetry.VoidMissingTable, a.Self.Group
 	case !r.sessions[r.committee].hasSelected:
 		return telemetry.VoidMissingSelection, telemetry.UnknownGroup
@@ -73,8 +73,8 @@ func (a *Aggregator) ListAwaitedServers(number uint64) []ledger.ServerID {
 		return slices.DeleteFunc(a.listPeers(r.committee), func(peer ledger.ServerID) bool { return r.bundles[peer] != nil })
 	case len(r.missingCounts) > 0:
 		return r.missingCounts
-	case len(r.missingTables) > 0:
-		return r.missingTables
+	case r.tables != nil:
+		return r.tables.ListMissingWorkers()
 	}
 	groups := r.sessions[r.committee].ListAwaitedGroups()
 	return slices.DeleteFunc(a.listPeers(r.committee), func(peer ledger.ServerID) bool { return !slices.Contains(groups, peer.Group) })

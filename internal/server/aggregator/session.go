@@ -1,7 +1,6 @@
 package aggregator
 
 import (
-	"crypto/subtle"
 	"errors"
 	"fmt"
 	"slices"
@@ -105,26 +104,6 @@ func (a *Aggregator) HandleCountSum(sender ledger.ServerID, sum *protocol.CountS
 			return s.SetAccepted(combine.Accepted{Hash: r.audit.acceptedHash, Sum: r.countSum, Keys: r.audit.keys, ListDigests: r.audit.listDigests}, a.keys.store)
 		})
 	}
-}
-
-// HandleWorkerTable adds and erases the table of a worker of this group.
-func (a *Aggregator) HandleWorkerTable(sender ledger.ServerID, t *protocol.WorkerTable) error {
-	defer clear(t.Cells)
-	r := a.rounds[t.Round]
-	if r == nil || r.audit == nil || t.AcceptedHash != r.audit.acceptedHash || !slices.Contains(r.missingTables, sender) {
-		return nil
-	}
-	if size := submission.GetCellGeometry(a.Configuration.Parameters).GetTableSize(); len(t.Cells) != size {
-		return fmt.Errorf("table for round %d has %d bytes, expected %d", r.number, len(t.Cells), size)
-	}
-	if r.table == nil {
-		r.table = make([]byte, len(t.Cells))
-	}
-	subtle.XORBytes(r.table, r.table, t.Cells)
-	if removeServer(&r.missingTables, sender); len(r.missingTables) == 0 {
-		a.stepSession(r, r.committee, func(s *combine.Session) error { return s.SetTable(r.table) })
-	}
-	return nil
 }
 
 // stepSession applies step to a session that has not failed, sends its messages, and acts

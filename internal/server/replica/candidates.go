@@ -76,6 +76,7 @@ func (r *Replica) HandleEndorsement(sender ledger.ServerID, endorsement *protoco
 		return nil
 	}
 	r.offerCandidate(r.current)
+	r.resolveReferences(r.current)
 	return nil
 }
 
@@ -88,7 +89,7 @@ func (r *Replica) dropIneligibleCandidates() {
 // of a long backlog, once per height.
 func (r *Replica) offerCandidate(h *height) {
 	r.dropIneligibleCandidates()
-	if h.hasCandidate {
+	if h.offered != nil {
 		return
 	}
 	// Members send no attempts beyond the attempt window. If ordering is slower than the
@@ -102,7 +103,7 @@ func (r *Replica) offerCandidate(h *height) {
 		proposal.Change = r.change
 		data := codec.Marshal(&proposal)
 		if verified, err := verifyProposal(r.tip, data); err == nil && r.canDecrypt(r.tip, r.identity.Self.Group, &verified.candidate) {
-			h.hasCandidate = true
+			h.offered, h.reference = data, &protocol.ProposalReference{CandidateHash: verified.candidateHash, Signatures: proposal.Signatures, Change: proposal.Change}
 			r.sendToWorkers(&protocol.Message{EncryptedEntries: protocol.NewEncryptedEntries(&verified.candidate)})
 			h.instance.SetCandidate(r.Host.Now(), data)
 			return

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"time"
 
 	"meridian.example/meridian/internal/protocol"
@@ -14,8 +15,10 @@ const baseTimeout = 300 * time.Millisecond
 // height is the progress of the block after the tip. Its pointer fields are set
 // in the order of their declaration.
 type height struct {
-	instance     *consensus.Instance
-	hasCandidate bool
+	instance *consensus.Instance
+	// offered is the proposal that this replica would make, and reference names it.
+	offered   []byte
+	reference *protocol.ProposalReference
 	// decision is on disk.
 	decision *consensus.Decision
 	decided  *decodedProposal
@@ -29,8 +32,10 @@ type height struct {
 	// Shares and signatures wait here, one per sender, until they can be checked.
 	unverifiedShares     map[ledger.ServerID][]byte
 	unverifiedSignatures map[ledger.ServerID]ledger.Signature
-	nextResendTime       time.Duration
-	sendTimes            map[repeatKey]time.Duration
+	// unresolvedMessages refer to a candidate that has not arrived.
+	unresolvedMessages map[ledger.ServerID]*protocol.HeightMessage
+	nextResendTime     time.Duration
+	sendTimes          map[repeatKey]time.Duration
 }
 
 func (r *Replica) newConsensusOptions() consensus.Options {
@@ -47,6 +52,9 @@ func (r *Replica) newConsensusOptions() consensus.Options {
 		IsSlow:           r.IsEjected,
 		IsSuspected:      func(id ledger.ServerID) bool { return id != r.identity.Self && !r.IsReady(id) },
 		IsValid: func(data []byte) bool {
+			if h := r.current; h != nil && h.offered != nil && bytes.Equal(data, h.offered) {
+				return true
+			}
 			verified, err := verifyProposal(tip, data)
 			return err == nil && r.canDecrypt(tip, group, &verified.candidate)
 		},
@@ -58,6 +66,7 @@ func (r *Replica) startHeight() {
 		instance:             consensus.NewInstance(r.newConsensusOptions(), r.Storage.state.Consensus, r.Host.Now()),
 		signatures:           map[ledger.ServerID]ledger.Signature{},
 		sendTimes:            map[repeatKey]time.Duration{},
+		unresolvedMessages:   map[ledger.ServerID]*protocol.HeightMessage{},
 		unverifiedShares:     map[ledger.ServerID][]byte{},
 		unverifiedSignatures: map[ledger.ServerID]ledger.Signature{},
 	}
@@ -107,7 +116,7 @@ func (r *Replica) applyConsensusOutput(h *height) bool {
 		if e.To != nil {
 			recipients = []ledger.ServerID{*e.To}
 		}
-		r.sendHeightMessage(h, &protocol.HeightMessage{Consensus: e.Message}, e.To != nil || e.Message.IsResend, recipients)
+		r.sendHeightMessage(h, h.newConsensusMessage(e), e.To != nil || e.Message.IsResend, recipients)
 	}
 	if output.Decision != nil {
 		h.decision = output.Decision

@@ -15,6 +15,8 @@ import (
 type decodedProposal struct {
 	protocol.Proposal
 	candidate protocol.Candidate
+	// candidateHash is set by verifyProposal.
+	candidateHash ledger.Hash
 	// version1 and version2 are nil unless the candidate was locked before an upgrade.
 	version1          *version1.Candidate
 	version2          *version2.Candidate
@@ -84,11 +86,11 @@ func verifyProposal(tip ledger.Tip, data []byte) (*decodedProposal, error) {
 	if _, err := newAttemptContext(tip, candidate); err != nil {
 		return nil, err
 	}
-	hash := protocol.ComputeCandidateHash(tip.LedgerID, tip.Configuration, p.Candidate)
+	p.candidateHash = protocol.ComputeCandidateHash(tip.LedgerID, tip.Configuration, p.Candidate)
 	for group, index := range candidate.Aggregators {
 		id := ledger.ServerID{Group: uint8(group), Index: index}
 		aggregator, _ := tip.Configuration.GetServer(id)
-		if !tip.Configuration.IsReplica(id) || !aggregator.PublicKey.Verify(hash, p.Signatures[group]) {
+		if !tip.Configuration.IsReplica(id) || !aggregator.PublicKey.Verify(p.candidateHash, p.Signatures[group]) {
 			return nil, fmt.Errorf("candidate of round %d lacks a valid signature of group %d", candidate.Round, group)
 		}
 	}

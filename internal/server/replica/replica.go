@@ -178,7 +178,7 @@ func (r *Replica) HandleHeightMessage(sender ledger.ServerID, message *protocol.
 		r.keepEarlyMessage(sender, message)
 	case message.Height == r.tip.Height+1:
 		if message.Consensus != nil && r.isVoting() {
-			h.instance.Step(r.Host.Now(), sender, message.Consensus)
+			r.stepConsensus(h, sender, message)
 		}
 		if message.Shares != nil {
 			h.unverifiedShares[sender] = message.Shares

@@ -8,7 +8,7 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-// HandleVerdict fixes the round's accepted set and sends its count sum and its table to an
+// HandleVerdict fixes the round's accepted set and sends its count sum and its table toward an
 // aggregator that received the round's audit list. It does so at most once a round.
 func (w *Worker) HandleVerdict(sender ledger.ServerID, verdict *protocol.Verdict) error {
 	r := w.findRound(verdict.Round)
@@ -18,7 +18,7 @@ func (w *Worker) HandleVerdict(sender ledger.ServerID, verdict *protocol.Verdict
 	if signature, hasList := r.listSignatures[sender]; !hasList || signature != verdict.ListSignature {
 		return nil
 	}
-	if err := checkOutcomes(verdict, r.list.CountItems()); err != nil {
+	if err := checkVerdict(verdict, r.list.CountItems()); err != nil {
 		return err
 	}
 	isAccepted, acceptedCount := r.applyOutcomes(verdict.Outcomes)
@@ -40,13 +40,16 @@ func (w *Worker) HandleVerdict(sender ledger.ServerID, verdict *protocol.Verdict
 	if err != nil {
 		return fmt.Errorf("sum the table of round %d: %w", verdict.Round, err)
 	}
-	w.options.Send(&protocol.Message{WorkerTable: &protocol.WorkerTable{Round: verdict.Round, AcceptedHash: verdict.AcceptedHash, Cells: cells}}, sender)
+	w.tables.SendTable(sender.Index, verdict, cells)
 	return nil
 }
 
-func checkOutcomes(verdict *protocol.Verdict, itemCount int) error {
+func checkVerdict(verdict *protocol.Verdict, itemCount int) error {
 	if len(verdict.Outcomes) != itemCount {
 		return fmt.Errorf("verdict for round %d has %d outcomes, expected %d", verdict.Round, len(verdict.Outcomes), itemCount)
+	}
+	if count := len(verdict.Route.Reducers); count > int(verdict.Route.ContributorCount) {
+		return fmt.Errorf("verdict for round %d has %d reducers, expected at most %d", verdict.Round, count, verdict.Route.ContributorCount)
 	}
 	for _, outcome := range verdict.Outcomes {
 		if protocol.Outcome(outcome) > protocol.OutcomeAccepted {

@@ -5,7 +5,8 @@
 //
 //  1. Admit the parts of members' shares (admit.go), which package submission checks and sums.
 //  2. Close the round and send its signed audit list to the aggregator (close.go).
-//  3. Hand over the accepted count shares, and then the table, each once (verdict.go).
+//  3. Hand over the accepted count shares, and then the table, each once (verdict.go). In a large
+//     group, also sum one slice of all workers' tables (table.go).
 //  4. While the candidate is ordered, send members its encrypted entries (content.go).
 //  5. Once the block is certified, send members its header and keys (fanout.go), with
 //     the outcome of their submission (outcome.go).
@@ -23,6 +24,7 @@ import (
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/protocol/admission"
 	"meridian.example/meridian/internal/protocol/clock"
+	"meridian.example/meridian/internal/protocol/reduction"
 	"meridian.example/meridian/internal/protocol/submission"
 	"meridian.example/meridian/internal/server/telemetry"
 	"meridian.example/meridian/ledger"
@@ -65,6 +67,7 @@ type Worker struct {
 	fanout   fanout
 	delivery deliveryMeter
 	keys     sessionKeys
+	tables   *reduction.Node
 	// witnessedHeight is the argument of SetWitnessedHeight.
 	witnessedHeight uint64
 	// liveCount and failoverRound follow from SetLiveCount.
@@ -145,6 +148,7 @@ func (w *Worker) Configure(identity *protocol.Identity, height uint64) {
 	}
 	previous := w.identity
 	w.identity, w.height, w.fanout.contents = identity, height, nil
+	w.tables = reduction.NewNode(identity, w.options.Send)
 	if identity == nil {
 		for _, session := range w.sessions {
 			session.connection.Close()
@@ -186,6 +190,7 @@ func (w *Worker) Tick() {
 	}
 	w.sendKeys()
 	w.closeDueRounds(now)
+	w.tables.Tick(now, w.isRoundBeingSummed)
 	w.updateFallback()
 	w.releaseFrames(now)
 	w.eraseRounds(now)

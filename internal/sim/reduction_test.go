@@ -1,0 +1,31 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"meridian.example/meridian/internal/ledgertest"
+	"meridian.example/meridian/internal/testutil"
+)
+
+func TestPartitionAmongWorkersVoidsNoRound(t *testing.T) {
+	const requestEvent = "round/table request"
+	runSizedScenario(t, ledgertest.Options{MemberCount: 6, WorkerCount: 6}, 0, func(s *simulation) []*machine {
+		s.runUntil(6 * time.Second)
+		before, workers := s.chain.getTip(), s.listByGroup(0, RoleWorker)
+		s.cutPaths(workers[:3], workers[3:], never)
+		s.runUntil(12 * time.Second)
+		after := s.chain.getTip()
+		testutil.RequireEqual(t, "has blocks in the partition", after.Height >= before.Height+5, true)
+		testutil.RequireEqual(t, "blocks in the partition", after.Height-before.Height, after.Round-before.Round)
+		testutil.RequireEqual(t, "has requested slices", s.result.Coverage[requestEvent] > 0, true)
+		s.saveRequestOfEachMember()
+
+		s.network.faults = nil
+		s.runUntil(s.now + 4*time.Second)
+		requestCount := s.result.Coverage[requestEvent]
+		s.runUntil(s.now + 3*time.Second)
+		testutil.RequireEqual(t, "requests after the partition", s.result.Coverage[requestEvent], requestCount)
+		return nil
+	})
+}
