@@ -108,7 +108,8 @@ func (s *simulation) resetByteCounts() {
 
 func (s *simulation) buildLoadCluster(scenario loadScenario) {
 	parameters := ledger.DefaultParameters()
-	parameters.ProjectionCount, parameters.CellCount, parameters.WriteCount, parameters.RoundCapacity = 2, 16, 2, 20
+	// A submission of 13 KB keeps a scaled server's input above its output, from which its link is not derived.
+	parameters.ProjectionCount, parameters.CellCount, parameters.WriteCount, parameters.RoundCapacity = 2, 16, 5, 20
 	s.buildLoadClusterWith(scenario, parameters)
 }
 
