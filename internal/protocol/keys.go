@@ -71,6 +71,25 @@ func (a *KeyAnnouncement) HasNewKeys(previous *KeyAnnouncement) bool {
 	return false
 }
 
+// maxKeyChangeCount allows the aggregators of all groups to change twice in a round.
+const maxKeyChangeCount = 2 * ledger.GroupCount
+
+// KeyChangeLimiter bounds how often a server passes on changed keys. One dishonest replica
+// could otherwise make all workers send frames to all members without limit.
+type KeyChangeLimiter struct {
+	round       uint64
+	changeCount int
+}
+
+// AllowChange counts a change in the current round, and reports whether it is within the limit.
+func (l *KeyChangeLimiter) AllowChange(currentRound uint64) bool {
+	if l.round != currentRound {
+		*l = KeyChangeLimiter{round: currentRound}
+	}
+	l.changeCount++
+	return l.changeCount <= maxKeyChangeCount
+}
+
 // KeysHint is the start of the digest of a round's three keys.
 type KeysHint [8]byte
 

@@ -64,3 +64,40 @@ func TestOneServerWithOtherKeysCostsNoRound(t *testing.T) {
 		c.stopDeviating()
 	}, oneWorker, oneAggregator, standby)
 }
+
+// announceKeysRepeatedly follows each announcement of the coalition with 50 that have other keys and digests.
+func (c *coalition) announceKeysRepeatedly() {
+	c.rewriteSent(func(frame *lockstep.Frame) bool {
+		if frame.KeyAnnouncement == nil {
+			return false
+		}
+		for range 50 {
+			for index := range frame.KeyAnnouncement.Keys {
+				frame.KeyAnnouncement.Keys[index].PublicKey[0]++
+				frame.KeyAnnouncement.Digests[index][0]++
+			}
+			frame.Send()
+		}
+		return true
+	})
+}
+
+func TestChangingKeysCauseFewFrames(t *testing.T) {
+	t.Parallel()
+	const roundCount, maxFramesPerRound = 2, 10
+	c := startCoalition(t, oneAggregator)
+	c.announceKeysRepeatedly()
+	frameCounts := map[[2]lockstep.Peer]int{}
+	c.FilterSent(func(frame *lockstep.Frame) {
+		if !c.isDishonest(frame.From) && (frame.KeyAnnouncement != nil || frame.Kind == protocol.KindSessionKeys) {
+			frameCounts[[2]lockstep.Peer{frame.From, frame.To}]++
+		}
+	})
+	c.RunRounds(roundCount)
+	c.stopDeviating()
+	for path, frameCount := range frameCounts {
+		if frameCount > roundCount*maxFramesPerRound {
+			t.Fatalf("%+v sent %+v %d frames of keys in %d rounds, expected at most %d a round", path[0], path[1], frameCount, roundCount, maxFramesPerRound)
+		}
+	}
+}

@@ -31,6 +31,7 @@ type sessionKeys struct {
 	sendTime time.Time
 	// own has no round outside of firstRound to endRound, which is exclusive.
 	firstRound, endRound uint64
+	limiter              protocol.KeyChangeLimiter
 }
 
 func (a *Aggregator) getRoundID(number uint64) attempt.Round {
@@ -73,10 +74,11 @@ func (a *Aggregator) announceKeys(checkedCount uint64) {
 	}
 	isDue := now.Sub(k.sendTime).Abs() >= keyRepeatInterval || end != k.endRound || first < k.firstRound
 	k.firstRound, k.endRound = first, end
-	for number := max(first+1, current) - 1; !isDue && number < min(end, current+checkedCount); number++ {
-		isDue = a.listRoundKeys(number) != k.sentKeys[number]
+	isChanged := false
+	for number := max(first+1, current) - 1; !isDue && !isChanged && number < min(end, current+checkedCount); number++ {
+		isChanged = a.listRoundKeys(number) != k.sentKeys[number]
 	}
-	if !isDue {
+	if !isDue && (!isChanged || !k.limiter.AllowChange(current)) {
 		return
 	}
 	keys := make(map[uint64][ledger.GroupCount]attempt.SessionKey, end-first)

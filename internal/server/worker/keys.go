@@ -13,8 +13,9 @@ import (
 type sessionKeys struct {
 	announcements map[ledger.ServerID]*protocol.KeyAnnouncement
 	// sent is nil, or what every session has been sent as frame. The worker's mutex guards frame.
-	sent  *protocol.MemberKeys
-	frame []byte
+	sent    *protocol.MemberKeys
+	frame   []byte
+	limiter protocol.KeyChangeLimiter
 }
 
 // HandleKeyAnnouncement records the valid announcement of sender, a replica of this group.
@@ -55,7 +56,7 @@ func (w *Worker) sendChangedKeys(checkedCount uint64) {
 		key := w.findMemberKey(number)
 		isNew = key.Hint != protocol.KeysHint{} && key != w.keys.sent.Find(sequence, number)
 	}
-	if !isNew {
+	if !isNew || !w.keys.limiter.AllowChange(current) {
 		return
 	}
 	next := &protocol.MemberKeys{ConfigurationSequence: sequence, FirstRound: current}
