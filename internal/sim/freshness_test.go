@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -66,21 +67,23 @@ func TestReportFromOldHeartbeatsAnswersNoLaterRead(t *testing.T) {
 		if roundDuration < time.Second {
 			options.Parameters = ledger.DefaultParameters().WithRosterSize(options.MemberCount).WithRoundDuration(roundDuration)
 		}
-		t.Run(roundDuration.String(), func(t *testing.T) { runWithOldHeartbeats(t, options) })
+		// The member leaves its stand-alone workers after a cut, so each needs a cluster of its own.
+		for cutTime := 4400 * time.Millisecond; cutTime <= 4600*time.Millisecond; cutTime += 50 * time.Millisecond {
+			t.Run(fmt.Sprint(roundDuration, " at ", cutTime), func(t *testing.T) { runWithOldHeartbeats(t, options, cutTime) })
+		}
 	}
 }
 
-func runWithOldHeartbeats(t *testing.T, options ledgertest.Options) {
+func runWithOldHeartbeats(t *testing.T, options ledgertest.Options, cutTime time.Duration) {
 	runSizedScenario(t, options, 0, func(s *simulation) []*machine {
 		replicas := s.listByRole(RoleReplica)
 		for _, m := range replicas {
 			m.pathDelay = 18 * time.Millisecond
 		}
 		s.network.maxDelay = time.Millisecond
-		for index := range time.Duration(4) {
-			s.runUntil((index+1)*10*time.Second + 400*time.Millisecond + index*50*time.Millisecond)
-			s.cutPaths(s.listByRole(RoleWorker), replicas, s.now+time.Second)
-		}
+		s.runUntil(cutTime)
+		testutil.RequireEqual(t, "worker in group 0", s.listByRole(RoleMember)[3].process.member.GetHealth().Groups[0].Worker, s.listByGroup(0, RoleWorker)[0].name)
+		s.cutPaths(s.listByRole(RoleWorker), replicas, s.now+time.Second)
 		s.runUntil(s.now + time.Second)
 		return nil
 	})
