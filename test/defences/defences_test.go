@@ -16,11 +16,14 @@ const (
 	decoyPackage      = "internal/crypto/decoy"
 	combinePackage    = "internal/protocol/combine"
 	submissionPackage = "internal/protocol/submission"
+	aggregatorPackage = "internal/server/aggregator"
+	adversaryPackage  = "test/adversary"
 	releasePackage    = "internal/member/private/release"
 
-	classifierTest  = "TestGroupCannotTellRealAttemptsFromDecoys"
-	secondTableTest = "TestSecondTableOpensNoUndecidedAttempt"
-	nonceTest       = "TestRepeatedRandomnessRepeatsNoNonce"
+	classifierTest    = "TestGroupCannotTellRealAttemptsFromDecoys"
+	secondTableTest   = "TestSecondTableOpensNoUndecidedAttempt"
+	repeatedRoundTest = "TestRepeatedRoundOpensNoTableUnderItsEarlierKeys"
+	nonceTest         = "TestRepeatedRandomnessRepeatsNoNonce"
 )
 
 // removal is a planted bug, and the test that must expose it.
@@ -66,6 +69,18 @@ var removals = []removal{
 		combinePackage+"/stages.go", "{step: StepCommitment,", "{step: noStep,"),
 	newRemoval("commitment is not checked", combinePackage, "TestChangedMessageAbortsWhateverTheCount", combinePackage+"/reveal.go", "!isCommitted[side]", "$0 && false"),
 	newRemoval("commitment omits the group", combinePackage, "TestCopiedCommitmentIsRefused", combinePackage+"/reveal.go", "{group}, ", ""),
+
+	// The same attacks against whole servers and members.
+	newRemoval("servers' keys ignore the nonce", aggregatorPackage, repeatedRoundTest, attemptPackage+"/key.go", "round.Encode(), nonce[:])", "round.Encode())"),
+	newRemoval("servers' nonces ignore the clock", aggregatorPackage, repeatedRoundTest, aggregatorPackage+"/keys.go", "now.UnixNano()", "0"),
+	newRemoval("servers' nonces repeat after a clock step", aggregatorPackage, repeatedRoundTest, attemptPackage+"/key.go", "s.nonceCount++", "s.nonceCount = round.Number"),
+	newRemoval("replicas vote for any nonce", "internal/server/replica", "TestCandidateWithAForeignKeyGetsNoPrevote",
+		"internal/server/replica/decryption.go", "named.Nonce) == named", "$0 || true"),
+	newRemoval("servers open attempts under other keys", adversaryPackage, "TestAttemptsUnderOtherKeysEnterNoTable",
+		submissionPackage+"/release.go", " && parts.keys == keys", ""),
+	newRemoval("servers open an overflowed table", adversaryPackage, "TestForcedOverflowOpensNoTableAndKeepsDecoys", combinePackage+"/select.go", "if isOverflow {", "if false {"),
+	newRemoval("servers pass on every change of keys", adversaryPackage, "TestChangingKeysCauseFewFrames",
+		"internal/protocol/keys.go", "l.changeCount <= maxKeyChangeCount", "true"),
 
 	// Attempts.
 	newRemoval("nonces ignore the context", attemptPackage, nonceTest, attemptPackage+"/encrypt.go", "e.context.digest[:], payload", "payload"),

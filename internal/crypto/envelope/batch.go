@@ -43,7 +43,7 @@ func getSharesSize(ciphertextCount int) int {
 }
 
 // NewBatch copies ciphertexts, which may be empty. It fails if one of them
-// fails VerifyCiphertext, because the share for an unverified ephemeral key
+// has an invalid proof, because the share for an unverified ephemeral key
 // could decrypt an attempt of another round.
 func NewBatch(c Context, ciphertexts [][]byte) (*Batch, error) {
 	if c.Key == nil {

@@ -56,6 +56,8 @@ type network struct {
 	aggregators map[ledger.ServerID]*aggregator.Aggregator
 	committee   protocol.Committee
 	isDown      map[ledger.ServerID]bool
+	// memberKeys, unless nil, replace the announced keys in submissions.
+	memberKeys *[ledger.GroupCount]attempt.PublicKey
 	// filter may change a packet, and drops it by returning false.
 	filter        func(packet) bool
 	pending, sent []packet
@@ -64,11 +66,14 @@ type network struct {
 
 func getEmptySchedule() *admission.Schedule { return new(admission.Schedule) }
 
-func newNetwork(t *testing.T, seed byte) *network {
+func newNetwork(t *testing.T, seed byte, edits ...func(*ledger.Parameters)) *network {
 	fixture := ledgertest.New(ledgertest.Options{})
 	tip := fixture.Genesis.Tip()
 	tip.Configuration = tip.Configuration.Clone()
 	tip.Configuration.Parameters.RoundCapacity, tip.Configuration.Parameters.CellCount = 10, 64
+	for _, edit := range edits {
+		edit(&tip.Configuration.Parameters)
+	}
 	n := &network{
 		t: t, round: submission.Round{LedgerID: tip.LedgerID, Configuration: tip.Configuration, Number: roundNumber},
 		random: rand.NewChaCha8([32]byte{seed}), filter: func(packet) bool { return true }, isDown: map[ledger.ServerID]bool{},
@@ -126,6 +131,9 @@ func (n *network) announceKeys() *attempt.Context {
 // submitAttempts lets the members write attemptCount attempts in all, and returns them.
 func (n *network) submitAttempts(attemptCount int) (all []attempt.Attempt) {
 	configuration, context := n.round.Configuration, n.announceKeys()
+	if n.memberKeys != nil {
+		context = must.Get(attempt.NewContext(n.round.GetID(), *n.memberKeys))
+	}
 	encrypter := attempt.NewEncrypter(context)
 	for member := range uint32(len(configuration.Members)) {
 		firstIndex := len(all)

@@ -27,10 +27,13 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-// readVersion1Files returns what release edd0bbd wrote: its genesis, and for each stage of
-// one height the nine data directories and the block that the release went on to certify.
-func readVersion1Files(t *testing.T) map[string][]byte {
-	archive := tar.NewReader(must.Get(gzip.NewReader(strings.NewReader(testutil.ReadFile(t, "testdata/version1.tar.gz")))))
+// The files that the releases edd0bbd and b02b658 wrote. journal/patches/upgrade-data.patch made the second.
+const version1Path, version3Path = "testdata/version1.tar.gz", "testdata/version3.tar.gz"
+
+// readReleaseFiles returns a release's genesis, and for each stage of one height the nine data
+// directories and the block that the release went on to certify.
+func readReleaseFiles(t *testing.T, archivePath string) map[string][]byte {
+	archive := tar.NewReader(must.Get(gzip.NewReader(strings.NewReader(testutil.ReadFile(t, archivePath)))))
 	files := map[string][]byte{}
 	for header, err := archive.Next(); err == nil; header, err = archive.Next() {
 		files[header.Name] = must.Get(io.ReadAll(archive))
@@ -47,7 +50,7 @@ type cluster struct {
 	heightMessageCount int
 }
 
-func openVersion1Cluster(t *testing.T, files map[string][]byte, stage string) *cluster {
+func openReleaseCluster(t *testing.T, files map[string][]byte, stage string) *cluster {
 	genesis, keys := new(ledger.Genesis), ledgertest.New(ledgertest.Options{Seed: 1})
 	testutil.RequireSuccess(t, json.Unmarshal(files["genesis.json"], genesis))
 	c := &cluster{host: new(nodetest.Host), replicas: map[ledger.ServerID]*Replica{}, ids: genesis.Configuration.ListReplicas()}
@@ -113,12 +116,16 @@ func (c *cluster) deliverMessage(sender *protocol.Identity, sent Envelope) {
 	}
 }
 
-func TestUpgradeCompletesTheVersion1Block(t *testing.T) {
-	files := readVersion1Files(t)
+func TestUpgradeCompletesTheVersion1Block(t *testing.T) { checkUpgrade(t, version1Path) }
+
+func TestUpgradeCompletesTheVersion2Block(t *testing.T) { checkUpgrade(t, version3Path) }
+
+func checkUpgrade(t *testing.T, archivePath string) {
+	files := readReleaseFiles(t, archivePath)
 	// The first three stages have one replica with a lock, a decision or a signed block.
 	for _, stage := range []string{"locked", "decided", "partly-signed", "mostly-signed", "decided-change"} {
 		t.Run(stage, func(t *testing.T) {
-			c, expected := openVersion1Cluster(t, files, stage), new(ledger.Block)
+			c, expected := openReleaseCluster(t, files, stage), new(ledger.Block)
 			testutil.RequireSuccess(t, expected.UnmarshalBinary(files[stage+"/block"]))
 			for _, r := range c.replicas {
 				testutil.RequireEqual(t, "stored height", r.tip.Height, expected.Header.Height-1)
@@ -135,9 +142,9 @@ func TestUpgradeCompletesTheVersion1Block(t *testing.T) {
 }
 
 func TestSuspendedReplicaSendsNoVoteShareOrSignature(t *testing.T) {
-	files := readVersion1Files(t)
+	files := readReleaseFiles(t, version1Path)
 	for _, stage := range []string{"locked", "decided", "partly-signed"} {
-		c := openVersion1Cluster(t, files, stage)
+		c := openReleaseCluster(t, files, stage)
 		height := c.replicas[ledger.ServerID{}].tip.Height
 		for _, isSuspended := range []bool{true, false} {
 			for _, r := range c.replicas {
