@@ -79,9 +79,9 @@ var otherMutations = []mutation{
 	newMutation("restored replicas wait for an initialized one", PropertyRestoration, testutil.ReplaceSource(
 		"internal/protocol/consensus/recovery.go", "o.Height > 1 &&", "false &&",
 	)),
-	newMutation("retired keys prove a fork", PropertyResumption, testutil.ReplaceSource(
+	newMutation("retired keys prove a fork", PropertyProgress, testutil.ReplaceSource(
 		"internal/protocol/witness/monitor.go", "if previous.tip", "if false && previous.tip",
-	)),
+	)).withScenario("TestForkUnderARetiredKeyEndsWithTheChange"),
 	newMutation("retired keys prove a height", PropertyProgress, testutil.ReplaceSource(
 		"internal/protocol/witness/monitor.go", "!view.canVerifyLater(&witnessed.Header)", "witnessed.Header.Height <= view.tip.Height",
 	)),
@@ -156,10 +156,10 @@ var otherMutations = []mutation{
 	)).withScenario("TestServiceTargets/near_processors_at_60%"),
 	newMutation("member uses a round twice", PropertyTraffic, testutil.ReplaceSource(
 		"internal/member/public/submit.go", " && round > s.getLastRound(round)", "",
-	)),
+	)).withScenario("TestIdleMemberRepeatsNoRoundInWhichItCouldAttempt"),
 	newMutation("member ignores renumbered rounds", PropertyTraffic, testutil.ReplaceSource(
 		"internal/member/public/schedule.go", "n.sender.lastRound, n.sender.takenRound, n.sender.epoch = 0, 0,", "_, n.sender.epoch = 0,",
-	)),
+	)).withScenario("TestMembersSendSharesForRenumberedRounds"),
 }
 
 func TestMutationsMatchTheSource(t *testing.T) {

@@ -210,12 +210,15 @@ func (e *edit) replaceOfflineReplica() bool {
 }
 
 func (e *edit) rotateServerKey() bool {
-	m := drawItem(e.sim, e.sim.listByGroup(e.groupIndex, serverRoles...))
+	e.rotateKeyOf(drawItem(e.sim, e.sim.listByGroup(e.groupIndex, serverRoles...)))
+	return true
+}
+
+func (e *edit) rotateKeyOf(m *machine) {
 	key := e.sim.fixture.DeriveSigningKey(fmt.Sprintf("rotation/%d", e.sim.operator.changeCount))
 	m.keyring.SigningKeys = append(m.keyring.SigningKeys, key)
 	servers := *e.editServers(m.role)
 	servers[slices.IndexFunc(servers, func(identity ledger.Server) bool { return identity.Name == m.name })].PublicKey = ledger.GetPublicKey(key)
-	return true
 }
 
 func (e *edit) rotateGroupKey() bool {
