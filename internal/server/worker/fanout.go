@@ -167,13 +167,18 @@ func (w *Worker) findFirstRecipientRound(round uint64) uint64 {
 }
 
 // visitRecipients calls visit, with the mutex held, for every member that submitted here
-// for round or has a submission without an answer. Those that submitted first have waited longest, and go first.
+// for round or has a submission without an answer. Those whose entries would otherwise take longest go first.
 func (w *Worker) visitRecipients(round uint64, visit func(*Session)) {
 	defer w.startStripes()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	recipients := slices.DeleteFunc(slices.Clone(w.sessions), func(session *Session) bool { return session.arrivalRound < round && !session.isUnanswered })
-	slices.SortFunc(recipients, func(a, b *Session) int { return cmp.Compare(a.arrivalOffset, b.arrivalOffset) })
+	for _, session := range recipients {
+		if session.roundTrip == 0 {
+			session.roundTrip = session.getSendState().MinRoundTrip
+		}
+	}
+	slices.SortFunc(recipients, func(a, b *Session) int { return cmp.Compare(a.arrivalOffset-a.roundTrip, b.arrivalOffset-b.roundTrip) })
 	for _, session := range recipients {
 		visit(session)
 	}
@@ -189,13 +194,13 @@ func (s *Session) newReport(height uint64) protocol.Report {
 }
 
 func (s *Session) sendSummary(report protocol.Report, block *certifiedBlock, class stripeClass) {
-	body := block.shortAnnouncement
-	if s.header.Stripe.Count > 0 && block.content != nil {
-		body = block.announcement
+	frame, hasKeys := node.Frame{Kind: protocol.KindSummary, Prefix: protocol.EncodeHeader(report), Body: block.shortAnnouncement}, s.header.Stripe.Count > 0 && block.content != nil
+	if hasKeys {
+		frame.Body = block.announcement
 		s.queueStripe(block.content, class)
 	}
-	s.worker.ReserveLink(len(body))
-	s.connection.Send(node.Frame{Kind: protocol.KindSummary, Prefix: protocol.EncodeHeader(report), Body: body})
+	// A member can ask for any number of surplus summaries, which must not delay the others.
+	s.worker.fanout.stripes.addSummary(s.connection, frame, hasKeys && class == classRegular, s.worker.options.Host.Now())
 }
 
 // resendBlocks sends the retained blocks from fromHeight, so that the members of a failed

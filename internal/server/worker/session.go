@@ -19,6 +19,8 @@ type Session struct {
 	index int
 	// openTime is monotonic.
 	openTime time.Duration
+	// roundTrip is 0 until the session first gets a block.
+	roundTrip time.Duration
 	// process sent the latest share.
 	process memberProcess
 	// queuedStripes are the latest stripes for this session.

@@ -10,6 +10,8 @@ import (
 const (
 	// At the deadline, an early close would leave out one of maxStragglerDivisor members.
 	maxStragglerDivisor = 200
+	// Once late parts have stopped arriving, it may leave out one of maxSilentDivisor.
+	maxSilentDivisor = 100
 	// stragglerRounds is how long a worker remembers a member that an early close has left out,
 	// and awaitedRounds how long it waits for that member even without its early part.
 	stragglerRounds, awaitedRounds = 64, 8
@@ -35,7 +37,8 @@ func (w *Worker) recordStraggler(member uint32, kind node.Kind, number uint64, n
 
 // canCloseEarly reports whether r, the round number, can close at elapsed after its start. Among
 // thousands of members, one is nearly always slow, and waiting for it would delay all others. So
-// the share that may be missing grows with time. A member that this has hit twice is waited for.
+// the share that may be missing grows with time, and is larger after a silence, in which waiting has
+// gained nothing. A member that this has hit twice is waited for. journal/critical-path.md has the figures.
 func (w *Worker) canCloseEarly(number uint64, r *round, elapsed time.Duration) bool {
 	parameters := w.identity.Configuration.Parameters
 	earliestClose := parameters.SendWindow + parameters.ReleaseInterval
@@ -50,8 +53,9 @@ func (w *Worker) canCloseEarly(number uint64, r *round, elapsed time.Duration) b
 			missingCount, isAwaited = missingCount+1, isAwaited || s.isRepeated
 		}
 	}
-	return !isAwaited && elapsed >= earliestClose &&
-		time.Duration(missingCount*maxStragglerDivisor)*(parameters.SubmissionDeadline-earliestClose) <= time.Duration(len(r.members))*(elapsed-earliestClose)
+	silence := w.identity.Configuration.RoundStart(number).Add(elapsed).Sub(r.arrivalTime)
+	return !isAwaited && elapsed >= earliestClose && (silence >= parameters.ReleaseInterval/3 && missingCount*maxSilentDivisor <= len(r.members) ||
+		time.Duration(missingCount*maxStragglerDivisor)*(parameters.SubmissionDeadline-earliestClose) <= time.Duration(len(r.members))*(elapsed-earliestClose))
 }
 
 // hasLeft reports whether member has submitted here, but not in the two used rounds before number.

@@ -30,8 +30,10 @@ func TestOverdueShareDisablesEarlyClose(t *testing.T) {
 
 func TestEarlyCloseLeavesOutFewMembersAndNoneThreeTimes(t *testing.T) {
 	w, getLastInstant := newClosingWorker()
+	var silence time.Duration
 	canClose := func(memberCount, missingCount int, elapsed time.Duration) bool {
-		r := &round{members: map[uint32]memberState{}, arrivedCount: memberCount - missingCount}
+		arrivalTime := w.identity.Configuration.RoundStart(20).Add(elapsed*time.Millisecond - silence)
+		r := &round{members: map[uint32]memberState{}, arrivedCount: memberCount - missingCount, arrivalTime: arrivalTime}
 		for member := range memberCount {
 			r.members[uint32(member)] = memberState{hasArrived: member >= missingCount}
 		}
@@ -41,6 +43,9 @@ func TestEarlyCloseLeavesOutFewMembersAndNoneThreeTimes(t *testing.T) {
 	testutil.RequireEqual(t, "1 of 1,200 missing at 100 ms", canClose(1200, 1, 100), false)
 	testutil.RequireEqual(t, "6 of 1,200 missing at 399 ms", canClose(1200, 6, 399), false)
 	testutil.RequireEqual(t, "1 of 200 missing at 399 ms", canClose(200, 1, 399), false)
+	silence = 20 * time.Millisecond
+	testutil.RequireEqual(t, "12 of 1,200 missing at 70 ms, after a silence", canClose(1200, 12, 70), true)
+	testutil.RequireEqual(t, "13 of 1,200 missing at 399 ms, after a silence", canClose(1200, 13, 399), false)
 	for round, expected := range []bool{true, true, false} {
 		testutil.RequireEqual(t, fmt.Sprintf("1 of 1,200 missing at 130 ms, after %d earlier misses", round), canClose(1200, 1, 130), expected)
 		w.recordStraggler(0, protocol.KindEarlyPart, uint64(1+round), getLastInstant(uint64(1+round)))

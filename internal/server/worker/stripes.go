@@ -51,6 +51,8 @@ type stripeQueue struct {
 	linkRate float64
 	pending  [classCount][]pendingStripe
 	window   stallWindow
+	// summaries precede all stripes.
+	summaries summaryQueue
 	// pendingSize bytes leave no faster than evenly until spreadEnd.
 	pendingSize int
 	spreadEnd   time.Duration
@@ -123,7 +125,8 @@ func (q *stripeQueue) sendDueStripes(now time.Duration) (hasPending bool) {
 		q.nextTime = max(q.nextTime, now)
 	}
 	q.nextTime = max(q.nextTime, now-maxBurstDuration)
-	isOpen := q.window.isOpen(now)
+	hasPending = q.sendDueSummaries(now)
+	isOpen := !hasPending && q.window.isOpen(now)
 	for class := range classCount {
 		pending := q.pending[class]
 		for isOpen && len(pending) > 0 && q.nextTime <= now+burstInterval {
