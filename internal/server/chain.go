@@ -2,6 +2,7 @@ package server
 
 import (
 	"errors"
+	"slices"
 
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/protocol"
@@ -105,20 +106,17 @@ func (s *Server) applyBlock(block *ledger.Block, tip ledger.Tip) {
 }
 
 // listAssignedWorkers returns this replica's part of the group's stand-alone
-// workers, which the ready replicas divide among themselves.
+// workers, which the ready replicas divide among themselves. The aggregator takes part only
+// if it would leave them to one replica, because it is then sending the candidate to the others.
 func (s *Server) listAssignedWorkers() []ledger.ServerID {
-	var suppliers, assigned []ledger.ServerID
-	for _, id := range s.tip.Configuration.ListServers(s.identity.Self.Group) {
-		switch {
-		case !s.tip.Configuration.IsReplica(id):
-			if suppliers[int(id.Index)%len(suppliers)] == s.identity.Self {
-				assigned = append(assigned, id)
-			}
-		case id == s.identity.Self || s.detector.IsAvailable(id):
-			suppliers = append(suppliers, id)
-		}
+	self, replicas := s.identity.Self, s.identity.ListGroupReplicas(s.identity.Self.Group)
+	suppliers := slices.DeleteFunc(slices.Clone(replicas), func(id ledger.ServerID) bool { return id != self && !s.detector.IsAvailable(id) })
+	if aggregator, isElected := s.detector.GetCurrentAggregator(self.Group); isElected && len(suppliers) > 2 {
+		suppliers = slices.DeleteFunc(suppliers, func(id ledger.ServerID) bool { return id == aggregator })
 	}
-	return assigned
+	return slices.DeleteFunc(s.tip.Configuration.ListServers(self.Group)[len(replicas):], func(id ledger.ServerID) bool {
+		return suppliers[int(id.Index)%len(suppliers)] != self
+	})
 }
 
 // addBlock verifies and applies a block from another server.
