@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"meridian.example/meridian/document"
 	"meridian.example/meridian/ledger"
 )
 
@@ -32,10 +33,14 @@ type Fields struct {
 	Corrects ledger.Hash `json:"corrects,omitzero"`
 	// HandsTo, unless empty, is the recipient to which the author hands the subject over.
 	HandsTo string `json:"hands_to,omitzero"`
+	// Kind is empty unless the record stands for a [Record.File]. The node sets it.
+	Kind document.Kind `json:"kind,omitzero"`
 }
 
 func (s Submission) validateFields() error {
 	switch {
+	case s.Kind != "":
+		return fmt.Errorf("kind is %.100q, but only the node sets it: POST /v1/documents submits a file", s.Kind)
 	case s.IsPublic && s.Fields != Fields{}:
 		return errors.New("a public entry has no subject, hand-over, acknowledgement or correction")
 	case s.HandsTo != "" && (s.Subject == "" || !slices.Contains(s.Recipients, s.HandsTo)):

@@ -24,7 +24,11 @@ type request struct {
 	query        url.Values
 	header       http.Header
 	body         []byte
-	wait         time.Duration
+	// upload, if not nil, replaces body.
+	upload io.Reader
+	// copyBody, if not nil, replaces copyJSON.
+	copyBody func(io.Writer, timedReader) error
+	wait     time.Duration
 	// onHeader, if not nil, receives the header of a successful response.
 	onHeader func(http.Header)
 }
@@ -66,7 +70,11 @@ func (c *Client) copyResponse(ctx context.Context, output io.Writer, r request) 
 		cancel(fmt.Errorf("%w for %v", ErrSilent, c.SilenceTimeout))
 	})
 	defer timer.Stop()
-	httpRequest, err := http.NewRequestWithContext(ctx, cmp.Or(r.method, http.MethodGet), c.baseURL+r.path, bytes.NewReader(r.body))
+	var input io.Reader = bytes.NewReader(r.body)
+	if r.upload != nil {
+		input = uploadReader{r.upload, timer, c.SilenceTimeout}
+	}
+	httpRequest, err := http.NewRequestWithContext(ctx, cmp.Or(r.method, http.MethodGet), c.baseURL+r.path, input)
 	if err != nil {
 		return err
 	}
@@ -88,6 +96,9 @@ func (c *Client) copyResponse(ctx context.Context, output io.Writer, r request) 
 	if response.StatusCode < http.StatusMultipleChoices {
 		if r.onHeader != nil {
 			r.onHeader(response.Header)
+		}
+		if r.copyBody != nil {
+			return r.copyBody(output, body)
 		}
 		return copyJSON(output, body)
 	}
@@ -147,6 +158,19 @@ func (r timedReader) Read(buffer []byte) (int, error) {
 		err = &url.Error{Op: "Read", URL: r.url, Err: err}
 	}
 	return count, err
+}
+
+// uploadReader restarts timer at each read, so a long upload is not taken for silence.
+type uploadReader struct {
+	input   io.Reader
+	timer   *time.Timer
+	timeout time.Duration
+}
+
+// Read implements io.Reader.
+func (r uploadReader) Read(buffer []byte) (int, error) {
+	r.timer.Reset(r.timeout)
+	return r.input.Read(buffer)
 }
 
 func fetchJSON[T any](ctx context.Context, c *Client, r request) (T, error) {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"net/url"
 	"strings"
 	"time"
 	"unicode"
@@ -50,13 +49,23 @@ func validateKey(name, key string) error {
 // Submit queues an entry or a sealed record. On success it is durable in the node's
 // outbox, and the node retries until it is saved.
 func (c *Client) Submit(ctx context.Context, submission Submission) (EntryStatus, error) {
+	r, err := newSubmissionRequest("/v1/records", submission)
+	if err != nil {
+		return EntryStatus{}, err
+	}
+	if r.body = submission.Payload; submission.IsPublic {
+		r.path = "/v1/entries"
+	}
+	return fetchJSON[EntryStatus](ctx, c, r)
+}
+
+// newSubmissionRequest returns a request without a body.
+func newSubmissionRequest(path string, submission Submission) (request, error) {
+	r := request{method: http.MethodPost, path: path, header: http.Header{"Content-Type": {"application/octet-stream"}}}
 	if err := submission.Validate(); err != nil {
-		return EntryStatus{}, &Error{StatusCode: http.StatusBadRequest, Message: err.Error()}
+		return r, &Error{StatusCode: http.StatusBadRequest, Message: err.Error()}
 	}
-	r := request{method: http.MethodPost, path: "/v1/entries", body: submission.Payload, header: http.Header{"Content-Type": {"application/octet-stream"}}}
-	if !submission.IsPublic {
-		r.path, r.query = "/v1/records", url.Values{"to": {strings.Join(submission.Recipients, ",")}}
-	}
+	setParameter(&r, "to", strings.Join(submission.Recipients, ","))
 	// net/http resends a POST request that has this header, even with an empty value.
 	if submission.IdempotencyKey != "" {
 		r.header.Set("Idempotency-Key", submission.IdempotencyKey)
@@ -68,7 +77,7 @@ func (c *Client) Submit(ctx context.Context, submission Submission) (EntryStatus
 		r.header.Set("Ordering-Key", submission.OrderingKey)
 	}
 	submission.setHeaders(r.header)
-	return fetchJSON[EntryStatus](ctx, c, r)
+	return r, nil
 }
 
 // SubmitBatch queues all submissions, in order, or none. The node packs records for the same

@@ -6,6 +6,7 @@ package client
 import (
 	"time"
 
+	"meridian.example/meridian/document"
 	"meridian.example/meridian/ledger"
 )
 
@@ -104,6 +105,8 @@ type EntryStatus struct {
 	Round  uint64    `json:"round"`
 	Index  int       `json:"index"`
 	Time   time.Time `json:"time,omitzero"`
+	// Progress is nil unless the submission is a pending document.
+	Progress *Progress `json:"progress,omitempty"`
 }
 
 // BatchRequest is the body of POST /v1/batch.
@@ -139,6 +142,12 @@ type Record struct {
 	// Author is the name of the member that signed the record.
 	Author string `json:"author"`
 	Fields
+	// File is nil unless Kind is set. It is then the decoded Body, and [Client.WriteContent] reads a document.
+	File *document.Manifest `json:"file,omitempty"`
+	// IsIncomplete reports a document whose content the node lacks, or a share with a record that is not proved.
+	IsIncomplete bool `json:"is_incomplete,omitempty"`
+	// SharedBy is empty unless that member, and not the author, has sent the record to this one.
+	SharedBy string        `json:"shared_by,omitempty"`
 	Body     []byte        `json:"body"`
 	EntryIDs []ledger.Hash `json:"entry_ids"`
 	// Height, Round and Time are those of the block that completed the record. Until a
@@ -169,10 +178,11 @@ type Record struct {
 	Recipients     []string  `json:"to,omitzero"`
 	IsPublic       bool      `json:"public,omitempty"`
 	SubmissionTime time.Time `json:"submission_time,omitzero"`
-	// RecordID, Reason and Detail are as in [EntryStatus].
+	// RecordID, Reason, Detail and Progress are as in [EntryStatus].
 	RecordID ledger.Hash `json:"record_id,omitzero"`
 	Reason   string      `json:"reason,omitempty"`
 	Detail   string      `json:"detail,omitempty"`
+	Progress *Progress   `json:"progress,omitempty"`
 }
 
 // ByteRange is the part Body[Start:End] of a record.

@@ -13,9 +13,11 @@
 package disclosure
 
 import (
+	"io"
 	"regexp"
 	"time"
 
+	"meridian.example/meridian/document"
 	"meridian.example/meridian/ledger"
 )
 
@@ -32,6 +34,8 @@ type Fields struct {
 	Corrects     ledger.Hash `json:"corrects,omitzero"`
 	// HandsTo, unless empty, names the member to which the author hands the subject over.
 	HandsTo string `json:"hands_to,omitzero"`
+	// Kind is empty unless the body is the manifest of a file, which [Record.GetManifest] decodes.
+	Kind document.Kind `json:"kind,omitzero"`
 }
 
 // Record is what a disclosure proves about one record.
@@ -51,6 +55,9 @@ type Record struct {
 	Time   time.Time `json:"time"`
 	Fields
 	Body []byte `json:"body"`
+	// Content is nil unless the file has the content of a document. It is valid during the visit, and proved
+	// once it has returned [io.EOF].
+	Content io.Reader `json:"-"`
 	// IsCommitmentOnly is set for a packed record, whose body the listed entries do not show. It may
 	// have been saved after that block, or never. [Verify] sets it.
 	IsCommitmentOnly bool `json:"-"`
@@ -76,12 +83,14 @@ type Message struct {
 	OmittedTransitionCount int `json:"omitted_transition_count,omitempty"`
 }
 
-// Claim is an unverified Record. Its further fields are set only for a packed record.
+// Claim is an unverified Record. RequestTag and Pack are set only for a packed record.
 type Claim struct {
 	Record
 	// RequestTag is the 16-byte salt of Pack.Leaf.
 	RequestTag []byte            `json:"request_tag,omitempty"`
 	Pack       *ledger.PackProof `json:"pack,omitempty"`
+	// HasContent means that the chunks of a document follow the message. [Writer] sets it.
+	HasContent bool `json:"has_content,omitzero"`
 }
 
 var versionField = regexp.MustCompile(`[{,]\s*"disclosure"\s*:`)

@@ -18,7 +18,11 @@ import (
 // Whitespace is free, and so is the order of fields inside a message. The four top-level
 // fields must be in alphabetical order, as [Writer] leaves them.
 func Verify(genesis *ledger.Genesis, input io.Reader, visit func(Record) error) (*ledger.Checkpoint, error) {
-	r, v := newReader(input), newVerifier(genesis)
+	return newReader(input, ledger.MaxDocumentSize).verifyFile(genesis, func(_ *Message, claim *Claim) error { return visit(claim.Record) })
+}
+
+func (r reader) verifyFile(genesis *ledger.Genesis, visit func(*Message, *Claim) error) (*ledger.Checkpoint, error) {
+	v := newVerifier(genesis)
 	if err := r.readPreamble(v.ledgerID); err != nil {
 		return nil, err
 	}
@@ -33,11 +37,11 @@ func Verify(genesis *ledger.Genesis, input io.Reader, visit func(Record) error) 
 		}
 		for _, claim := range message.Records {
 			claim.Certification, claim.IsCommitmentOnly = v.checkpoint.GetCertification(genesis), claim.Pack != nil
-			if err := visit(claim.Record); err != nil {
+			if err := r.visitClaim(&claim, func() error { return visit(message, &claim) }); err != nil {
 				return nil, err
 			}
 		}
-		recordCount += len(message.Records)
+		recordCount, r.limit.N = recordCount+len(message.Records), r.maxMessageSize
 	}
 	if err := r.readEnd(recordCount); err != nil {
 		return nil, err
@@ -49,12 +53,15 @@ func Verify(genesis *ledger.Genesis, input io.Reader, visit func(Record) error) 
 type reader struct {
 	decoder *json.Decoder
 	// limit bounds what decoder buffers for one message.
-	limit *io.LimitedReader
+	limit          *io.LimitedReader
+	maxMessageSize int64
+	// checkMessage, if not nil, examines the JSON of each message before it is decoded.
+	checkMessage func(data []byte) error
 }
 
-func newReader(input io.Reader) reader {
-	limit := &io.LimitedReader{R: input, N: ledger.MaxDocumentSize}
-	r := reader{json.NewDecoder(limit), limit}
+func newReader(input io.Reader, maxMessageSize int64) reader {
+	limit := &io.LimitedReader{R: input, N: maxMessageSize}
+	r := reader{decoder: json.NewDecoder(limit), limit: limit, maxMessageSize: maxMessageSize}
 	r.decoder.UseNumber()
 	return r
 }
@@ -70,10 +77,15 @@ func (r reader) readPreamble(ledgerID ledger.Hash) error {
 }
 
 func (r reader) readMessage() (*Message, error) {
-	r.limit.N = ledger.MaxDocumentSize
+	r.limit.N = r.maxMessageSize
 	var data json.RawMessage
 	if err := r.decoder.Decode(&data); err != nil {
-		return nil, r.explainError(err)
+		return nil, r.explainError(err, r.maxMessageSize)
+	}
+	if r.checkMessage != nil {
+		if err := r.checkMessage(data); err != nil {
+			return nil, err
+		}
 	}
 	message := new(Message)
 	return message, ledger.DecodeCanonicalJSON(data, message)
@@ -97,7 +109,7 @@ func (r reader) expectTokens(subject string, tokens ...json.Token) error {
 	for _, expected := range tokens {
 		actual, err := r.decoder.Token()
 		if err != nil {
-			return fmt.Errorf("read the disclosure's %s: %w", subject, r.explainError(err))
+			return fmt.Errorf("read the disclosure's %s: %w", subject, r.explainError(err, r.maxMessageSize))
 		}
 		if actual != expected {
 			return fmt.Errorf("disclosure's %s: found %.80q, expected %q", subject, fmt.Sprint(actual), expected)
@@ -106,9 +118,9 @@ func (r reader) expectTokens(subject string, tokens ...json.Token) error {
 	return nil
 }
 
-func (r reader) explainError(err error) error {
+func (r reader) explainError(err error, maxSize int64) error {
 	if r.limit.N == 0 {
-		return fmt.Errorf("a value exceeds %d bytes", ledger.MaxDocumentSize)
+		return fmt.Errorf("a value exceeds %d bytes", maxSize)
 	}
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 		return errors.New("the file is truncated")

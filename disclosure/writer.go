@@ -29,11 +29,14 @@ func NewWriter(output io.Writer, ledgerID ledger.Hash, getTransitions func(heigh
 	return &Writer{output: output, ledgerID: ledgerID, getTransitions: getTransitions}
 }
 
-// WriteMessage sets message.Transitions and appends the message. Messages must be in the
+// WriteMessage sets message.Transitions and appends the message and its contents. Messages must be in the
 // order in which the ledger completed them.
 func (w *Writer) WriteMessage(message Message) error {
 	transitions := w.getTransitions(message.GetLastHeader().Header.Height)
 	message.Transitions, message.OmittedTransitionCount = ledger.OmitTrustedTransitions(transitions[min(w.transitionCount, len(transitions)):], w.TrustedHeight)
+	for index, claim := range message.Records {
+		message.Records[index].HasContent = claim.Content != nil
+	}
 	encoded, err := json.Marshal(message)
 	if err != nil {
 		return err
@@ -44,6 +47,11 @@ func (w *Writer) WriteMessage(message Message) error {
 	}
 	w.recordCount, w.transitionCount = w.recordCount+len(message.Records), len(transitions)
 	_, err = fmt.Fprintf(w.output, "%s\n%s", separator, encoded)
+	for _, claim := range message.Records {
+		if err == nil && claim.HasContent {
+			err = w.writeContent(claim.Content)
+		}
+	}
 	return err
 }
 

@@ -23,7 +23,7 @@ genesis file alone. If matches may be missing or cannot be proved, the file hold
 others, and the exit code is 6.
 
 Whoever obtains the file can read those records and prove their authors to others.
-It reveals no long-term key and no other record.`,
+It holds the content of each document. It reveals no long-term key and no other record.`,
 		Example: `  meridian disclose ID -o record.json
   meridian disclose --query TSTU0000001 --since 2026-03-01 -o claim.json`,
 		Args:              cobra.MaximumNArgs(1),
@@ -36,15 +36,9 @@ It reveals no long-term key and no other record.`,
 	trustedHeight := addTrustedHeightFlag(command)
 	addFilterFlags(command, setMemberAction(command, func(s *memberSession, arguments []string) error {
 		s.client.TrustedHeight = *trustedHeight
-		// An unset shell variable must not widen a disclosure.
-		if command.Flags().Changed("query") && strings.TrimSpace(filter.Text) == "" {
-			return newInputError("--query is empty, which would match every record")
-		}
-		ids, err := parseEntryIDs(arguments)
+		ids, err := s.parseSelection(filter, arguments)
 		if err != nil {
 			return err
-		} else if hasFilter := filter != (client.RecordFilter{}); hasFilter == (len(ids) > 0) {
-			return newInputError("expected either an ID, or flags such as --query that select records")
 		}
 		incomplete := new(client.IncompleteError)
 		err = s.downloadOutput(*outputPath, func(output io.Writer) error {
@@ -66,6 +60,19 @@ It reveals no long-term key and no other record.`,
 		return cmp.Or(err, s.checkOmissions(incomplete.Omissions))
 	}), &filter)
 	return command
+}
+
+// parseSelection returns the ID in arguments, if any. It requires either that or a filter.
+func (s *memberSession) parseSelection(filter client.RecordFilter, arguments []string) ([]ledger.Hash, error) {
+	// An unset shell variable must not widen a disclosure.
+	if s.command.Flags().Changed("query") && strings.TrimSpace(filter.Text) == "" {
+		return nil, newInputError("--query is empty, which would match every record")
+	}
+	ids, err := parseEntryIDs(arguments)
+	if hasFilter := filter != (client.RecordFilter{}); err == nil && hasFilter == (len(ids) > 0) {
+		err = newInputError("expected either an ID, or flags such as --query that select records")
+	}
+	return ids, err
 }
 
 // warnOfCorrection prints a notice if the record id is known to be corrected.

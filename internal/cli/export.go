@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/document"
 	"meridian.example/meridian/ledger"
 )
 
@@ -20,20 +21,21 @@ type exportKind struct {
 	readPage pageReader
 	// columns and flags are separated by spaces. A flag of another kind is refused.
 	columns, flags string
-	// lastColumn is as in csvTable.
-	lastColumn  string
+	// lastColumns is as in csvTable.
+	lastColumns string
 	maxBodySize int
 }
 
 const (
 	recordColumns     = "id height round author is_author_key_retired text base64 time"
+	fieldColumns      = "subject hands_to acknowledges corrects acknowledged_by corrected_by shared_by kind file_name"
 	recordExportFlags = "after query counterparty since until"
 )
 
 var exportKinds = map[string]exportKind{
-	"inbox":   {(*client.Client).ReadInbox, recordColumns, recordExportFlags + " subject", "", client.MaxRecordSize},
-	"outbox":  {(*client.Client).ReadOutbox, recordColumns + " to state", recordExportFlags + " state", "record_id", client.MaxRecordSize},
-	"records": {(*client.Client).ReadTimeline, recordColumns + " to state direction", recordExportFlags + " direction subject", "record_id", client.MaxRecordSize},
+	"inbox":   {(*client.Client).ReadInbox, recordColumns, recordExportFlags + " subject", fieldColumns, client.MaxRecordSize},
+	"outbox":  {(*client.Client).ReadOutbox, recordColumns + " to state", recordExportFlags + " state", fieldColumns + " record_id", client.MaxRecordSize},
+	"records": {(*client.Client).ReadTimeline, recordColumns + " to state direction", recordExportFlags + " direction subject", fieldColumns + " record_id", client.MaxRecordSize},
 	"entries": {nil, "id height round index text base64 time", "from-height to-height all", "", ledger.MaxPayloadSize},
 }
 
@@ -57,8 +59,9 @@ records of both directions (records), or the readable entries of the retained bl
 CSV is meant for spreadsheets: it starts with a byte order mark, escapes control
 characters, and puts an apostrophe before text that would become a formula, number
 or date. A body that exceeds one cell continues in the columns text_2, base64_2 and
-so on. JSON Lines has the exact values. The last column of outbox and records,
-record_id, is the ID by which the recipients know a record.`,
+so on. JSON Lines has the exact values. Further columns have the subject, links, sharer
+and file name; acknowledged_by and corrected_by list IDs, separated by spaces. The last
+column of outbox and records, record_id, is the ID by which the recipients know a record.`,
 		Example: `  meridian export inbox -o inbox.csv
   meridian export records --query TSTU0000001 -o container.csv
   meridian export entries --from-height 1000 --to-height 2000 > entries.jsonl`,
@@ -93,7 +96,7 @@ func (f *exportFlags) writeExport(s *memberSession, kindName, outputPath string)
 	f.listing.readPage = kind.readPage
 	err := s.writeOutput(outputPath, func(output io.Writer) error {
 		if cmp.Or(f.format, strings.TrimPrefix(strings.ToLower(filepath.Ext(outputPath)), ".")) == "csv" {
-			f.table = newCSVTable(strings.Fields(kind.columns), kind.lastColumn, kind.maxBodySize)
+			f.table = newCSVTable(strings.Fields(kind.columns), strings.Fields(kind.lastColumns), kind.maxBodySize)
 			if err := f.table.writeHeader(output); err != nil {
 				return err
 			}
@@ -112,8 +115,30 @@ func (f *exportFlags) writeRecordRow(output io.Writer, r recordOutput) error {
 	if r.Direction == client.DirectionSent {
 		audience = describeAudience(r.Record)
 	}
-	return f.writeRow(output, r, r.ID, r.Height, r.Round, r.Author, r.IsAuthorKeyRetired, r.Text, r.Body, r.Time, audience, string(r.State), string(r.Direction),
-		cmp.Or(r.RecordID, r.ID))
+	values := []any{
+		r.ID, r.Height, r.Round, r.Author, r.IsAuthorKeyRetired, r.Text, r.Body, r.Time, audience, string(r.State), string(r.Direction),
+		r.Subject, r.HandsTo, formatOptionalID(r.Acknowledges), formatOptionalID(r.Corrects), joinLinkIDs(r.AcknowledgedBy), joinLinkIDs(r.CorrectedBy),
+		r.SharedBy, string(r.Kind), cmp.Or(r.File, new(document.Manifest)).Name,
+	}
+	if f.table != nil && slices.Contains(f.table.lastColumns, "record_id") {
+		values = append(values, cmp.Or(r.RecordID, r.ID))
+	}
+	return f.writeRow(output, r, values...)
+}
+
+func formatOptionalID(id ledger.Hash) string {
+	if id == (ledger.Hash{}) {
+		return ""
+	}
+	return id.String()
+}
+
+func joinLinkIDs(links []client.Link) string {
+	ids := make([]string, len(links))
+	for index, link := range links {
+		ids[index] = link.ID.String()
+	}
+	return strings.Join(ids, " ")
 }
 
 // writeRow writes jsonValue, or as many of csvValues as there are columns.

@@ -22,13 +22,13 @@ type csvTable struct {
 	// continuationCounts has, by column name, the number of extra columns at the end of a row
 	// in which a value continues if it exceeds one cell.
 	continuationCounts map[string]int
-	// lastColumn, unless empty, follows the extra columns, and has the last value of a row.
-	lastColumn string
-	rowCount   atomic.Int64
+	// lastColumns follow the extra columns, and have the last values of a row.
+	lastColumns []string
+	rowCount    atomic.Int64
 }
 
-func newCSVTable(columns []string, lastColumn string, maxBodySize int) *csvTable {
-	return &csvTable{columns: columns, lastColumn: lastColumn, continuationCounts: map[string]int{
+func newCSVTable(columns, lastColumns []string, maxBodySize int) *csvTable {
+	return &csvTable{columns: columns, lastColumns: lastColumns, continuationCounts: map[string]int{
 		"text":   maxBodySize * display.MaxEscapeLength / display.MinCellPartLength,
 		"base64": base64.StdEncoding.EncodedLen(maxBodySize) / display.MinCellPartLength,
 	}}
@@ -41,9 +41,7 @@ func (t *csvTable) writeHeader(output io.Writer) error {
 			names = append(names, fmt.Sprint(name, "_", index+2))
 		}
 	}
-	if t.lastColumn != "" {
-		names = append(names, t.lastColumn)
-	}
+	names = append(names, t.lastColumns...)
 	// Without a byte order mark, spreadsheets assume a legacy encoding.
 	_, err := io.WriteString(output, "\ufeff"+strings.Join(names, ",")+"\r\n")
 	return err
@@ -61,8 +59,8 @@ func (t *csvTable) writeRow(output io.Writer, values []any) error {
 		cells[index] = parts[0]
 		cells = append(cells, parts[1:]...)
 	}
-	if t.lastColumn != "" {
-		cells = append(cells, formatCells(values[len(values)-1])[0])
+	for _, value := range values[len(values)-len(t.lastColumns):] {
+		cells = append(cells, formatCells(value)[0])
 	}
 	writer := csv.NewWriter(output)
 	writer.UseCRLF = true

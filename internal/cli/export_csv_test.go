@@ -42,7 +42,7 @@ func TestLargestRecordsFitSpreadsheetCells(parent *testing.T) {
 }
 
 func TestRowsBeyondASpreadsheetAreRefused(t *testing.T) {
-	table := newCSVTable([]string{"height"}, "", 0)
+	table := newCSVTable([]string{"height"}, nil, 0)
 	table.rowCount.Store(1_048_574)
 	testutil.RequireSuccess(t, table.writeRow(io.Discard, []any{1}))
 	if err := table.writeRow(io.Discard, []any{2}); err == nil || !strings.Contains(err.Error(), "--format jsonl") {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"io"
 
 	"github.com/spf13/cobra"
 
@@ -21,7 +22,7 @@ later, pass the cursor of the last record as --after.`,
 	listing, flags := &recordListing{readPage: (*client.Client).ReadInbox}, command.Flags()
 	flags.StringVar(&listing.query.After, "after", "", "start after the record with this `CURSOR`")
 	shouldFollow := flags.BoolP("follow", "f", false, "keep waiting for new records")
-	outputDirectory := flags.String("output-directory", "", "save each body as `DIRECTORY`/ID instead of printing it")
+	outputDirectory := flags.String("output-directory", "", "save each body or document as `DIRECTORY`/ID instead of printing it")
 	cobra.CheckErr(command.MarkFlagDirname("output-directory"))
 	addSubjectFlag(command, &listing.query.Filter)
 	listing.addFlags(command, setMemberAction(command, func(s *memberSession, _ []string) error {
@@ -50,15 +51,19 @@ later, pass the cursor of the last record as --after.`,
 
 func (s *memberSession) printRecord(record client.Record, outputDirectory string) error {
 	var body string
-	if outputDirectory != "" {
-		path, err := saveInDirectory(outputDirectory, record.ID.String(), record.Body)
+	if outputDirectory != "" && !record.IsIncomplete { // A hostile author must not stop the command.
+		path, err := writeInDirectory(outputDirectory, record.ID.String(), func(output io.Writer) error { return s.writeBody(output, record) })
 		if err != nil {
 			return err
 		}
-		body = "Saved as " + path
+		if body = "Saved as " + path; record.File != nil {
+			body = describeBody(record.Kind, record.Body) + "\n" + body
+		}
+	} else if outputDirectory != "" {
+		s.printNotice("Record %s is incomplete, and is not saved.", record.ID)
 	}
 	if s.isJSON {
 		return s.printResult(newRecordOutput(record), "")
 	}
-	return s.printResult(nil, formatRecord(record, cmp.Or(body, describePayload(record.Body))))
+	return s.printResult(nil, formatRecord(record, cmp.Or(body, describeBody(record.Kind, record.Body))))
 }

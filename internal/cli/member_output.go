@@ -15,7 +15,6 @@ import (
 
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/cli/display"
-	"meridian.example/meridian/internal/storage/vfs"
 )
 
 // Output files show what the member wrote or received, so only their owner reads them.
@@ -53,7 +52,7 @@ func formatState(status client.EntryStatus) string {
 	if status.State == client.StateSaved {
 		return fmt.Sprintf("saved at height %d", status.Height)
 	}
-	return display.EscapeLine(strings.TrimSuffix(string(status.State)+": "+status.Detail, ": "))
+	return display.EscapeLine(strings.TrimSuffix(string(status.State)+formatProgress(status.Progress)+": "+status.Detail, ": "))
 }
 
 func addOutputFileFlag(command *cobra.Command) *string {
@@ -63,22 +62,28 @@ func addOutputFileFlag(command *cobra.Command) *string {
 // writeOutput passes the destination of --output to write. A file appears only once
 // it is complete.
 func (s *memberSession) writeOutput(path string, write func(io.Writer) error) error {
-	writeBuffered := func(destination io.Writer) error {
-		output := bufio.NewWriter(destination)
-		return cmp.Or(write(output), output.Flush())
-	}
 	if path == "-" {
-		return writeBuffered(s.command.OutOrStdout())
+		return writeBuffered(s.command.OutOrStdout(), write)
 	}
 	if _, err := os.Lstat(path); err == nil {
 		return newInputError("--output %s exists: remove it or choose another path", path)
 	}
+	return replaceFile("--output", path, write)
+}
+
+func writeBuffered(destination io.Writer, write func(io.Writer) error) error {
+	output := bufio.NewWriter(destination)
+	return cmp.Or(write(output), output.Flush())
+}
+
+// replaceFile writes the file at path, which follows from the flag flagName, atomically.
+func replaceFile(flagName, path string, write func(io.Writer) error) error {
 	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(outputFileMode))
 	if err != nil {
-		return newInputError("--output %s: %w", path, err)
+		return newInputError("%s %s: %w", flagName, path, err)
 	}
 	defer func() { _ = file.Cleanup() }()
-	if err := writeBuffered(file); err != nil {
+	if err := writeBuffered(file, write); err != nil {
 		return err
 	}
 	return file.CloseAtomicallyReplace()
@@ -118,11 +123,11 @@ func createUnnamedFile() (*os.File, error) {
 	return file, nil
 }
 
-// saveInDirectory writes one file of --output-directory and returns its path.
-func saveInDirectory(directory, name string, data []byte) (string, error) {
+// writeInDirectory writes one file of --output-directory and returns its path.
+func writeInDirectory(directory, name string, write func(io.Writer) error) (string, error) {
 	if err := os.MkdirAll(directory, outputDirectoryMode); err != nil {
 		return "", newInputError("--output-directory: %w", err)
 	}
 	path := filepath.Join(directory, name)
-	return path, vfs.WriteFileAtomically(path, data, outputFileMode)
+	return path, replaceFile("--output-directory", path, write)
 }

@@ -148,7 +148,7 @@ func (s *memberSession) printExcerpt(record client.Record) error {
 	if s.isJSON {
 		return s.printResult(newRecordOutput(record), "")
 	}
-	body := strings.Join(strings.Fields(describePayload(record.Body)), " ")
+	body := strings.Join(strings.Fields(describeBody(record.Kind, record.Body)), " ")
 	if excerpt := fmt.Sprintf("%.*s", excerptLength, body); excerpt != body {
 		body = excerpt + " ..."
 	}
@@ -161,7 +161,7 @@ func formatRecord(record client.Record, body string) string {
 		party = "To " + describeAudience(record)
 	}
 	heading := fmt.Sprintf("Record %s\n%s, %s, %s", record.ID, party, formatLedgerTime(record.Time),
-		formatState(client.EntryStatus{State: record.State, Height: record.Height, Detail: record.Detail}))
+		formatState(client.EntryStatus{State: record.State, Height: record.Height, Detail: record.Detail, Progress: record.Progress}))
 	heading += formatResealedID(record.RecordID)
 	if record.Cursor != "" {
 		heading += ", cursor " + record.Cursor
@@ -172,7 +172,7 @@ func formatRecord(record client.Record, body string) string {
 	if record.FollowsGap {
 		heading += "\nWarning: the author's previous record had not arrived."
 	}
-	return joinHeadingAndBody(heading+formatLinks(record), body)
+	return joinHeadingAndBody(heading+formatOrigin(record)+formatLinks(record), body)
 }
 
 // formatResealedID returns the suffix of a state for client.EntryStatus.RecordID, or "" if that is zero.

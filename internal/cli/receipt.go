@@ -104,7 +104,10 @@ func (f *receiptFlags) writeReceipts(s *memberSession, id ledger.Hash) error {
 		if err != nil {
 			return err
 		}
-		path, err := saveInDirectory(f.outputDirectory, receipt.EntryID.String()+".json", document)
+		path, err := writeInDirectory(f.outputDirectory, receipt.EntryID.String()+".json", func(output io.Writer) error {
+			_, err := output.Write(document)
+			return err
+		})
 		if err != nil {
 			return err
 		}

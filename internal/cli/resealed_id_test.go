@@ -30,7 +30,7 @@ func TestCSVExportEndsWithTheIDThatRecipientsKnow(t *testing.T) {
 	for _, kind := range []exportKind{exportKinds["outbox"], exportKinds["records"]} {
 		for recordID, expected := range map[ledger.Hash]ledger.Hash{{}: id, newID: newID} {
 			var output strings.Builder
-			f := &exportFlags{table: newCSVTable(strings.Fields(kind.columns), kind.lastColumn, kind.maxBodySize)}
+			f := &exportFlags{table: newCSVTable(strings.Fields(kind.columns), strings.Fields(kind.lastColumns), kind.maxBodySize)}
 			testutil.RequireSuccess(t, f.table.writeHeader(&output))
 			record := client.Record{ID: id, RecordID: recordID, Direction: client.DirectionSent, Body: make([]byte, client.MaxRecordSize)}
 			testutil.RequireSuccess(t, f.writeRecordRow(&output, newRecordOutput(record)))

@@ -56,6 +56,7 @@ func newRootCommand() *cobra.Command {
 		newCustodyCommand(),
 		newCancelCommand(),
 		newDiscloseCommand(),
+		newShareCommand(),
 		newTailCommand(),
 		newExportCommand(),
 		newReceiptCommand(),

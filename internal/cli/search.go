@@ -40,7 +40,7 @@ func newShowCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:               "show ID",
 		Short:             "Print one sent or received record",
-		Long:              "Print a record with its counterparty, time and state. --output writes only its exact bytes.",
+		Long:              "Print a record with its counterparty, time and state. --output writes only its exact bytes, or the file of a document.",
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}
@@ -59,10 +59,11 @@ func newShowCommand() *cobra.Command {
 		} else if *outputPath == "" {
 			return s.printRecord(record, "")
 		}
-		return s.writeOutput(*outputPath, func(output io.Writer) error {
-			_, err := output.Write(record.Body)
-			return err
-		})
+		write := s.writeOutput
+		if record.Kind.HasContent() {
+			write = s.downloadOutput
+		}
+		return write(*outputPath, func(output io.Writer) error { return s.writeBody(output, record) })
 	})
 	return command
 }

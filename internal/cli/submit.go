@@ -42,6 +42,10 @@ func newSubmitCommand() *cobra.Command {
   json   each element of an array, or each event of an EPCIS or DCSA document
   jsonl  each line; the default for .jsonl and .ndjson files
 
+A file above 65,536 bytes, of up to 16 MiB, becomes one document with its name and media
+type. It uses the writes that other records leave, so later ones can arrive before it.
+For a larger file, --hash-only posts a salted hash, which 'meridian verify --file' checks.
+
 All input is validated before anything is posted. If a file can be read in two ways,
 the error names the flag that decides. --dry-run shows the records.
 
@@ -58,6 +62,7 @@ Records with one ordering key are saved in order. By default all share a key.`,
 		Example: `  meridian submit --to carrier,insurer --wait event.json
   meridian submit --to trucker --subject TSTU0000001 --hands-to trucker gate-out.json
   echo 'Seal intact' | meridian submit --to terminal --acknowledges ID
+  meridian submit --to bank --subject TSTU0000001 --wait bill-of-lading.pdf
   meridian submit --dry-run --split csv discharge.csv
   meridian submit --to carrier --split csv --ordering-field container discharge.csv
   echo 'Berth 4 is closed' | meridian submit --public`,
@@ -74,6 +79,8 @@ Records with one ordering key are saved in order. By default all share a key.`,
 	flags.StringVar(&f.OrderingField, "ordering-field", "", "`PATH` of the JSON field or CSV column with each record's ordering key, such as epcList.0")
 	flags.BoolVar(&f.IsUnordered, "unordered", false, "save the records in any order")
 	f.addFieldFlags(command)
+	f.addFileFlags(command)
+	refuseEmptyFlags(command, "subject", "subject-field", "hands-to", "name", "media-type")
 	flags.BoolVar(&f.shouldWait, "wait", false, "wait until every record is saved")
 	isDryRun := flags.Bool("dry-run", false, "print the records and post nothing; needs no node")
 	isJSON := flags.Bool("json", false, "print one JSON object per record")
@@ -97,7 +104,6 @@ func (f *submitFlags) addFieldFlags(command *cobra.Command) {
 	flags.StringVar(&f.Fields.HandsTo, "hands-to", "", "hand the subject over to the recipient `NAME`")
 	flags.Func("acknowledges", "acknowledge the record `ID`", func(text string) error { return f.Fields.Acknowledges.UnmarshalText([]byte(text)) })
 	flags.Func("corrects", "replace or retract this member's record `ID`", func(text string) error { return f.Fields.Corrects.UnmarshalText([]byte(text)) })
-	refuseEmptyFlags(command, "subject", "subject-field", "hands-to")
 	command.MarkFlagsMutuallyExclusive("subject", "subject-field")
 	for _, name := range []string{"subject", "subject-field", "hands-to", "acknowledges", "corrects"} {
 		command.MarkFlagsMutuallyExclusive("public", name)
@@ -109,7 +115,7 @@ func (f *submitFlags) submitFiles(s *memberSession, paths []string) error {
 		return newInputError("no audience: pass --to NAMES to seal the records, or --public to let every member read them for ever")
 	}
 	if !f.IsPublic {
-		if err := f.checkRecipients(s); err != nil {
+		if err := s.checkRecipients(f.Recipients); err != nil {
 			return err
 		}
 	}
@@ -117,6 +123,7 @@ func (f *submitFlags) submitFiles(s *memberSession, paths []string) error {
 	if err != nil {
 		return err
 	}
+	f.announceFiles(s, builder)
 	totalCount := len(builder.Submissions)
 	if f.IsPublic && totalCount >= slowBatchLength && f.OrderingField == "" && !f.IsUnordered {
 		s.printNotice("All %d entries share one ordering key, so one is saved per round. --ordering-field and --unordered are faster.", totalCount)
@@ -135,8 +142,8 @@ func (f *submitFlags) submitFiles(s *memberSession, paths []string) error {
 	if repeatedCount := countSaved(statuses); repeatedCount > 0 {
 		s.printNotice("%d of %d already saved by an earlier run. To post equal input again, pass a new --batch-id.", repeatedCount, totalCount)
 	}
-	if err == nil && f.shouldWait {
-		s.runWithProgress("Saving", totalCount, func(sender batch.Sender) { err = sender.WaitWhilePending(s.ctx, statuses) })
+	if s.announceTransfers(statuses); err == nil && f.shouldWait {
+		err = s.waitUntilFinal(statuses)
 	}
 	return f.reportStatuses(s, builder.Sources, statuses, err)
 }
@@ -190,7 +197,7 @@ func isBlockedStatus(status client.EntryStatus) bool {
 func checkAbandoned(statuses []client.EntryStatus) error {
 	for _, status := range statuses {
 		if !status.State.IsPending() && status.State != client.StateSaved {
-			return &exitError{exitCodeRefused, fmt.Errorf("%s is %s; 'meridian submit' posts it again only with a new --batch-id", status.ID, formatState(status))}
+			return &exitError{exitCodeRefused, fmt.Errorf("%s is %s; it is posted again only with a new --batch-id", status.ID, formatState(status))}
 		}
 	}
 	return nil
@@ -219,12 +226,12 @@ func countSaved(statuses []client.EntryStatus) (count int) {
 // checkRecipients refuses an empty --to, which an unset shell variable produces, so
 // that a confidential record is not posted unencrypted. Revocation is left to the
 // node, which accepts the repetition of an earlier request.
-func (f *submitFlags) checkRecipients(s *memberSession) error {
-	if count := len(f.Recipients); count == 0 || count > client.MaxRecipientCount {
+func (s *memberSession) checkRecipients(names []string) error {
+	if count := len(names); count == 0 || count > client.MaxRecipientCount {
 		return newInputError("--to has %d names, expected 1 to %d", count, client.MaxRecipientCount)
 	}
-	trimNames(f.Recipients)
-	return s.checkMemberNames("to", f.Recipients...)
+	trimNames(names)
+	return s.checkMemberNames("to", names...)
 }
 
 func trimNames(names []string) {

@@ -79,6 +79,9 @@ func (f *submitFlags) readInputs(s *memberSession, paths []string) (*batch.Build
 	if len(f.CSV.RecordLines) > 0 && len(paths) > 1 {
 		return nil, newInputError("--record-lines applies to one file, but %d are named", len(paths))
 	}
+	if f.File.Name != "" && len(paths) > 1 {
+		return nil, newInputError("--name applies to one file, but %d are named", len(paths))
+	}
 	trimNames(f.CSV.Columns)
 	if len(paths) == 0 {
 		if isTerminal(s.command.InOrStdin()) {
@@ -129,15 +132,18 @@ func (f *submitFlags) readInput(command *cobra.Command, builder *batch.Builder, 
 	}
 	if info := statRegularFile(input.Reader); info == nil {
 		defer time.Sleep(signalGracePeriod)
-	} else if input.FirstSubmissionTime.IsZero() {
-		input.FirstSubmissionTime = getStatedTime(info)
+	} else {
+		input.FirstSubmissionTime = cmp.Or(input.FirstSubmissionTime, getStatedTime(info))
+		if path != "-" {
+			input.Reopen = func() (io.ReadCloser, error) { return os.Open(path) }
+		}
 	}
 	return builder.AddInput(input)
 }
 
 func (f *submitFlags) selectFormat(command *cobra.Command, path string) batch.Format {
 	hasExtension := slices.Contains([]string{".jsonl", ".ndjson"}, strings.ToLower(filepath.Ext(path)))
-	if f.isJSONLines || hasExtension && !command.Flags().Changed("jsonl") {
+	if f.isJSONLines || hasExtension && !command.Flags().Changed("jsonl") && f.File == (batch.FileOptions{}) {
 		return cmp.Or(f.format, batch.FormatJSONLines)
 	}
 	return cmp.Or(f.format, batch.FormatDocument)
@@ -183,7 +189,9 @@ func (f *submitFlags) previewFiles(s *memberSession, paths []string) error {
 	return s.writeOutput("-", func(output io.Writer) (err error) {
 		for index, submission := range builder.Submissions {
 			source, body := builder.Sources[index], submission.Payload
-			if s.isJSON {
+			if manifest, isFile := builder.Files[index]; isFile && !s.isJSON {
+				_, err = fmt.Fprintln(output, display.EscapeLine(fmt.Sprintf("%s  (%s %s, %d bytes)", source, submission.Kind, manifest.Name, manifest.Size)))
+			} else if s.isJSON {
 				err = writeJSONLine(output, previewOutput{source, submission.OrderingKey, submission.Fields, body, display.DecodeText(body)})
 			} else {
 				_, err = fmt.Fprintln(output, display.EscapeLine(source+"  "+describePayload(body)))

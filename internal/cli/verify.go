@@ -25,15 +25,18 @@ func newVerifyCommand() *cobra.Command {
 		Short: "Check a receipt or a disclosure offline",
 		Long: `Check a proof against the genesis file alone. PROOF is a file, or - for standard input.
 For a disclosure, print the author, ledger time and body of each record; with --json,
-as one object per line. The exit code is 0 only if the whole proof is valid.`,
+as one object per line. The exit code is 0 only if the whole proof is valid, and every
+--file is one of its documents or salted hashes.`,
 		Args: cobra.ExactArgs(1),
 	}
 	loadGenesis := addTrustFlags(command)
 	isJSON := command.Flags().Bool("json", false, "print the result as JSON")
+	files := new(disclosedFiles)
+	files.addFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		genesis, err := loadGenesis()
 		if err == nil {
-			err = proofVerifier{command, genesis, *isJSON}.verifyFile(arguments[0])
+			err = proofVerifier{command, genesis, *isJSON, files}.verifyFile(arguments[0])
 		}
 		if err != nil && *isJSON {
 			return errors.Join(err, writeJSONLine(command.OutOrStdout(), map[string]any{"valid": false, "error": err.Error()}))
@@ -47,6 +50,7 @@ type proofVerifier struct {
 	command *cobra.Command
 	genesis *ledger.Genesis
 	isJSON  bool
+	files   *disclosedFiles
 }
 
 func (v proofVerifier) verifyFile(path string) error {
@@ -65,6 +69,9 @@ func (v proofVerifier) verifyFile(path string) error {
 		return err
 	} else if disclosure.IsDisclosure(prefix) {
 		return v.verifyDisclosure(text)
+	}
+	if len(v.files.paths) > 0 || v.files.outputDirectory != "" {
+		return errors.New("--file and --output-directory need a disclosure, but PROOF is none: 'meridian disclose ID' writes one")
 	}
 	return v.verifyReceipt(text)
 }

@@ -30,11 +30,16 @@ type disclosedOutput struct {
 	AcknowledgedBy    []client.Link `json:"acknowledged_by,omitempty"`
 	CorrectedBy       []client.Link `json:"corrected_by,omitempty"`
 	InvalidCorrection ledger.Hash   `json:"invalid_correction,omitzero"`
+	fileResult
 }
 
 // verifyDisclosure prints no record until the whole input is verified. Since that can exceed
 // the memory, the records wait in a temporary file without a name.
 func (v proofVerifier) verifyDisclosure(input io.Reader) error {
+	if err := v.files.hashLocalFiles(); err != nil {
+		return err
+	}
+	defer v.files.closeSpool()
 	file, err := createUnnamedFile()
 	if err != nil {
 		return err
@@ -50,12 +55,17 @@ func (v proofVerifier) verifyDisclosure(input io.Reader) error {
 		}
 		recordCount++
 		links.addRecord(&record)
+		if err := v.files.addRecord(&record); err != nil {
+			return err
+		}
 		return encoder.Encode(&record)
 	})
 	if flushErr := buffer.Flush(); flushErr != nil {
 		return flushErr
 	} else if err != nil {
 		return fmt.Errorf("invalid disclosure: %w", err)
+	} else if err := v.files.finishFiles(); err != nil {
+		return err
 	}
 	newDecoder := func() *gob.Decoder { return gob.NewDecoder(io.NewSectionReader(file, 0, math.MaxInt64)) }
 	for records, index := newDecoder(), 0; index < recordCount && len(links) > 0; index++ {
@@ -134,6 +144,9 @@ func (v proofVerifier) printDisclosure(records *gob.Decoder, recordCount int, li
 			break
 		}
 		result := disclosedOutput{IsValid: true, Record: r, Text: display.DecodeText(r.Body), LedgerID: ledgerID, Configuration: r.Certification, IsCommitmentOnly: r.IsCommitmentOnly}
+		if file := v.files.results[r.ID]; file != nil {
+			result.fileResult = *file
+		}
 		if links.setLinks(&result); v.isJSON {
 			err = writeJSONLine(output, result)
 		} else {
@@ -152,6 +165,6 @@ func formatDisclosedRecord(r disclosedOutput) string {
 	if r.IsCommitmentOnly {
 		state = fmt.Sprintf("committed to at height %d", r.Height)
 	}
-	warning += formatLinks(client.Record{Fields: client.Fields(r.Fields), AcknowledgedBy: r.AcknowledgedBy, CorrectedBy: r.CorrectedBy, InvalidCorrection: r.InvalidCorrection})
-	return joinHeadingAndBody(fmt.Sprintf("Record %s\n%s, %s, %s%s", r.ID, signer, formatLedgerTime(r.Time), state, warning), describePayload(r.Body))
+	warning += r.formatLines() + formatLinks(client.Record{Fields: client.Fields(r.Fields), AcknowledgedBy: r.AcknowledgedBy, CorrectedBy: r.CorrectedBy, InvalidCorrection: r.InvalidCorrection})
+	return joinHeadingAndBody(fmt.Sprintf("Record %s\n%s, %s, %s%s", r.ID, signer, formatLedgerTime(r.Time), state, warning), describeBody(r.Kind, r.Body))
 }

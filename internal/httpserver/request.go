@@ -42,8 +42,8 @@ func (r *Request) Suspend(wait func()) {
 
 // ReadBody returns the body, or an *Error unless it has 1 to maxSize bytes.
 func (r *Request) ReadBody(maxSize int) (body []byte, err error) {
-	if r.ContentLength > int64(maxSize) {
-		return nil, NewError(http.StatusRequestEntityTooLarge, "request body has %d bytes, limit is %d", r.ContentLength, maxSize)
+	if err := r.checkContentLength(maxSize); err != nil {
+		return nil, err
 	}
 	// The additional byte shows the end of the body, or that it is too long.
 	bufferSize := maxSize + 1
@@ -54,17 +54,52 @@ func (r *Request) ReadBody(maxSize int) (body []byte, err error) {
 	if _, isRefusal := errors.AsType[*Error](err); isRefusal {
 		return nil, err
 	}
-	switch {
-	case len(body) > maxSize:
-		return nil, NewError(http.StatusRequestEntityTooLarge, "request body exceeds the limit of %d bytes", maxSize)
-	case errors.Is(err, os.ErrDeadlineExceeded):
-		return nil, NewError(http.StatusRequestTimeout, "request body stalled after %d bytes", len(body))
-	case !errors.Is(err, io.EOF):
-		return nil, NewError(http.StatusBadRequest, "read the request body: %v", err)
-	case len(body) == 0:
-		return nil, NewError(http.StatusBadRequest, "request body is empty, expected 1 to %d bytes", maxSize)
+	if err := checkBodyEnd(len(body), maxSize, err); err != nil {
+		return nil, err
 	}
 	return body, nil
+}
+
+// CopyBody is ReadBody for a body that is too large to keep in memory. transferTimeout applies to each slice.
+func (r *Request) CopyBody(output io.Writer, maxSize int) (err error) {
+	if err := r.checkContentLength(maxSize); err != nil {
+		return err
+	}
+	r.Suspend(func() {
+		size, slice, readErr := 0, make([]byte, 0, sliceSize), error(nil)
+		for readErr == nil && err == nil && size <= maxSize {
+			slice, readErr = r.fillBuffer(slice[:0])
+			if size += len(slice); size <= maxSize {
+				_, err = output.Write(slice)
+			}
+		}
+		if err == nil {
+			err = checkBodyEnd(size, maxSize, readErr)
+		}
+	})
+	return err
+}
+
+func (r *Request) checkContentLength(maxSize int) error {
+	if r.ContentLength > int64(maxSize) {
+		return NewError(http.StatusRequestEntityTooLarge, "request body has %d bytes, limit is %d", r.ContentLength, maxSize)
+	}
+	return nil
+}
+
+// checkBodyEnd returns an *Error unless a read of size bytes that ended with readErr is a valid body.
+func checkBodyEnd(size, maxSize int, readErr error) error {
+	switch {
+	case size > maxSize:
+		return NewError(http.StatusRequestEntityTooLarge, "request body exceeds the limit of %d bytes", maxSize)
+	case errors.Is(readErr, os.ErrDeadlineExceeded):
+		return NewError(http.StatusRequestTimeout, "request body stalled after %d bytes", size)
+	case !errors.Is(readErr, io.EOF):
+		return NewError(http.StatusBadRequest, "read the request body: %v", readErr)
+	case size == 0:
+		return NewError(http.StatusBadRequest, "request body is empty, expected 1 to %d bytes", maxSize)
+	}
+	return nil
 }
 
 // readAtMost returns io.EOF with a complete body.

@@ -37,7 +37,7 @@ func checkFieldNames(input *json.Decoder, depth int) error {
 			if slices.Contains(names, name) {
 				return fmt.Errorf("duplicate field %.64q", name)
 			}
-			if len(names) == maxJSONFieldCount || strings.Trim(name, "abcdefghijklmnopqrstuvwxyz_") != "" {
+			if len(names) == maxJSONFieldCount || strings.Trim(name, "abcdefghijklmnopqrstuvwxyz_0123456789") != "" {
 				return fmt.Errorf("unknown field %.64q", name)
 			}
 			names = append(names, name)

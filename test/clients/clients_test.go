@@ -54,11 +54,12 @@ func startDevMember(t *testing.T) (apiURL, tokenFile string) {
 func TestExamplesPostAndReceiveOnce(t *testing.T) {
 	testutil.SkipIfShort(t) // npm downloads the TypeScript compiler.
 	apiURL, tokenFile := startDevMember(t)
-	for language, test := range map[string]struct{ installation, example, body string }{
-		"python": {"/usr/bin/python3 -m pip install --no-build-isolation --no-index --target packages ./source && mypy --strict source/meridian_client source/example.py",
-			"cp source/example.py . && PYTHONPATH=packages /usr/bin/python3 example.py", "gate-in"},
+	for language, test := range map[string]struct{ installation, example, body, documentExample string }{
+		"python": {"/usr/bin/python3 -m pip install --no-build-isolation --no-index --target packages ./source && mypy --strict source/meridian_client source/*example.py",
+			"cp source/example.py . && PYTHONPATH=packages /usr/bin/python3 example.py", "gate-in",
+			"cp source/document_example.py . && PYTHONPATH=packages /usr/bin/python3 document_example.py"},
 		"typescript": {`(cd source && npm install --no-audit) && echo {} >package.json && npm install --no-audit "$(npm pack --silent ./source)"`,
-			"cp source/example.mjs . && node example.mjs", "gate-out"},
+			"cp source/example.mjs . && node example.mjs", "gate-out", "cp source/document-example.mjs . && node document-example.mjs"},
 	} {
 		t.Run(language, func(t *testing.T) {
 			directory, gatewayURL := t.TempDir(), startGateway(t, apiURL)
@@ -77,6 +78,8 @@ func TestExamplesPostAndReceiveOnce(t *testing.T) {
 				output, _ := runScript(test.example + " member-0")
 				testutil.RequireEqual(t, "output", output, "state: saved\nmember-0: TSTU0000001 "+test.body+"\n")
 			}
+			output, _ := runScript(`yes cargo | head -c 100000 >"B&L ü.pdf" && ` + test.documentExample + ` member-0 "B&L ü.pdf" 2>log && cmp received "B&L ü.pdf" || cat log`)
+			testutil.RequireEqual(t, "output of the document's example", output, "state: saved\nB&L ü.pdf application/pdf\n")
 			if output, err := runScript(test.example + " no-such-member"); err == nil || !strings.Contains(output, "status 400") {
 				t.Errorf("an unknown recipient gave %v, expected the node's refusal:\n%s", err, output)
 			}

@@ -67,6 +67,7 @@ func TestConsole(t *testing.T) {
 		{"publishing", testPublishing},
 		{"file posts", testFilePosts},
 		{"custody", testCustody},
+		{"documents and sharing", testDocumentsAndSharing},
 		{"changed file", testChangedFile},
 		{"slow post", testSlowPost},
 		{"lost response", testLostResponse},

@@ -60,8 +60,15 @@ func (f *fixture) expectHTMLAsText(selector string) {
 	f.expectTrue(`!window.isInjected && !document.querySelector("main :is(img, script, h1)")`)
 }
 
+// waitForKeyboardTargets waits until signing in has shown every element of the overview's tab order.
+func (f *fixture) waitForKeyboardTargets() {
+	f.Helper()
+	f.waitForExactText("#navigation a, #sign-out, #post-button", "Overview|Inbox|Outbox|Timeline|Blocks|Sign out|Post")
+}
+
 func testSealedRecord(f *fixture) {
 	f.openConsole(0)
+	f.waitForKeyboardTargets()
 	// The tab order is five links, sign-out, the audience, the recipients, the content, the options and the button.
 	runAction(f.tab, chromedp.KeyEvent(strings.Repeat("\t", 8)+"member-\t"+htmlBody+"\t\t\r"))
 	f.waitForText("#post-error", `"member-" is not a member`)
@@ -80,6 +87,7 @@ func testSealedRecord(f *fixture) {
 	}
 
 	f.openConsole(1)
+	f.waitForKeyboardTargets()
 	runAction(f.tab, chromedp.KeyEvent("\t\t\r"))
 	f.waitForText("#records strong", "From member-0")
 	f.waitForText("#records .status", position)
@@ -106,8 +114,11 @@ func testPublishing(f *fixture) {
 	}
 	f.proxy.setHandler("/v1/batch", func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) })
 	f.clickElement("#is-public")
+	// The page removes the error after 3 s, which a busy machine may not poll.
+	f.runScript(`new MutationObserver(([{target}]) => { window.postError ||= target.textContent }).observe(document.querySelector("#post-error"), {childList: true})`)
 	f.postText("", "without a response")
-	f.waitForExactText("#post-error, #post-button, #public-warning", "The node did not answer.|Post")
+	f.waitForCondition(`window.postError === "The node did not answer."`)
+	f.waitForExactText("#post-button, #public-warning", "Post")
 	f.clickElement("#is-public")
 	f.reloadPage()
 	f.clickElement("#unconfirmed button")

@@ -17,6 +17,7 @@ import (
 	"unicode/utf8"
 
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/document"
 	"meridian.example/meridian/internal/config"
 	"meridian.example/meridian/ledger"
 )
@@ -50,6 +51,7 @@ type Options struct {
 	// PolicyKeep, a record is the whole document with one event in that list.
 	Envelope Policy
 	CSV      CSVOptions
+	File     FileOptions
 }
 
 // Policy decides on a part of an input that may or may not belong in the records. With
@@ -86,6 +88,8 @@ var splitters = map[Format]func(text []byte, options Options, sink recordSink) e
 type Input struct {
 	Name   string
 	Reader io.Reader
+	// Reopen, if not nil, reads the input again, so that a document need not stay in memory.
+	Reopen func() (io.ReadCloser, error)
 	Format Format
 	// FirstSubmissionTime is as in client.Submission.
 	FirstSubmissionTime time.Time
@@ -100,6 +104,9 @@ type Builder struct {
 	Omissions []string
 	// Copies describes the inputs that have the records, and so the idempotency keys, of an earlier one.
 	Copies []string
+	// Files has the manifest of each submission with a kind, by its index.
+	Files    map[int]document.Manifest
+	contents contentTable
 
 	options                     Options
 	orderingField, subjectField jsonField
@@ -127,6 +134,7 @@ func NewBuilder(options Options) (*Builder, error) {
 	builder := &Builder{
 		options: options, orderingField: parseJSONField("ordering field", options.OrderingField), subjectField: parseJSONField("subject field", options.SubjectField),
 		occurrenceCounts: map[ledger.Hash]uint64{}, inputsByContent: map[ledger.Hash]addedInput{}, eventIndexes: map[string]int{},
+		Files: map[int]document.Manifest{}, contents: contentTable{},
 	}
 	return builder, options.CSV.validate()
 }
@@ -137,7 +145,7 @@ func (b *Builder) AddInput(input Input) (err error) {
 	firstIndex := len(b.Submissions)
 	b.repeatedHeaderLines = nil
 	if input.Format == FormatDocument {
-		if err := b.addDocument(input); err != nil {
+		if err := b.addWholeInput(input); err != nil {
 			return fmt.Errorf("%s: %w", input.Name, err)
 		}
 	} else if text, err = b.addRecords(input); err != nil {
@@ -154,11 +162,13 @@ func (b *Builder) AddInput(input Input) (err error) {
 	return nil
 }
 
-func (b *Builder) addDocument(input Input) error {
+func (b *Builder) addWholeInput(input Input) error {
 	payload, err := io.ReadAll(io.LimitReader(input.Reader, client.MaxRecordSize+1))
 	if err != nil {
 		return err
-	} else if len(payload) > client.MaxRecordSize {
+	} else if isLarge := len(payload) > client.MaxRecordSize; b.options.File != (FileOptions{}) || isLarge && !b.options.IsPublic {
+		return b.addFile(input, payload)
+	} else if isLarge {
 		return fmt.Errorf("%w: --split csv, json or jsonl posts each row, event or line as a record", b.checkSize(len(payload)))
 	}
 	text := decodeJSON(payload)
@@ -271,6 +281,9 @@ func (b *Builder) assignKeys(input Input, firstIndex int) {
 			submission.IdempotencyKey = b.Submissions[original.firstIndex+index].IdempotencyKey
 		} else {
 			itemHash := computeItemHash(batchHash, b.options.Recipients, submission.Payload)
+			if submission.Kind != "" {
+				itemHash = ledger.ComputeHash("batch/file", itemHash[:], []byte(submission.Kind))
+			}
 			submission.IdempotencyKey = computeKey(itemHash, b.occurrenceCounts[itemHash])
 			b.occurrenceCounts[itemHash]++
 		}

@@ -97,9 +97,7 @@ func (b *Builder) setFields(submission *client.Submission, text []byte) (err err
 // event, and passes onUnlinked the index of each for which the node has none.
 func (s Sender) QueueRecords(ctx context.Context, b *Builder, onUnlinked func(index int, eventID string)) (statuses []client.EntryStatus, _ error) {
 	queueUpTo := func(end int) error {
-		part, startCount := s, len(statuses)
-		part.OnProgress = func(count int) { s.OnProgress(startCount + count) }
-		accepted, err := part.QueueSubmissions(ctx, b.Submissions[startCount:end])
+		accepted, err := s.queueRange(ctx, b, len(statuses), end)
 		statuses = append(statuses, accepted...)
 		return err
 	}

@@ -163,7 +163,7 @@ func TestUnsplittableInputNamesTheCause(t *testing.T) {
 			"[]":            "no records",
 			`[1, "` + strings.Repeat("a", 1<<16) + `"]`: "element 2: size exceeds",
 		},
-		FormatDocument: {strings.Repeat("a", 1<<17): "--split csv, json or jsonl"},
+		FormatDocument: {strings.Repeat("a", 16<<20+1): "--split posts its rows"},
 	} {
 		for text, expected := range errorsByText {
 			expectError(t, Options{}, format, text, expected)

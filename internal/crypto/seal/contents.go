@@ -170,6 +170,8 @@ func (r *Record) decode(group *cryptobyte.String) (err error) {
 	if !group.ReadUint16LengthPrefixed(&fields) || !group.ReadUint16(&size) || !group.ReadBytes(&r.Body, int(size)+1) {
 		return errors.New("it is truncated")
 	}
-	r.Fields, err = decodeFields(fields)
-	return err
+	if r.Fields, err = decodeFields(fields); err != nil {
+		return err
+	}
+	return r.validateKind()
 }

@@ -399,7 +399,7 @@ func TestStoredPackOpens(t *testing.T) {
 	const path = "testdata/pack-version3.json"
 	pack := storedPack{Members: roster[:3], SealKey: ledger.Hash(fixture.Members[1].SealKey.Bytes()), Secret: author.Secret}
 	if testutil.ShouldUpdate() {
-		linked := Record{Tag: RequestTag{1}, Salt: IDSalt{2}, Fields: Fields{"TSTU4100237", ledger.Hash{3}, ledger.Hash{4}, "member-1"}, Body: generateBytes(1, 500), IsPartial: true}
+		linked := Record{Tag: RequestTag{1}, Salt: IDSalt{2}, Fields: Fields{Subject: "TSTU4100237", Acknowledges: ledger.Hash{3}, Corrects: ledger.Hash{4}, HandsTo: "member-1"}, Body: generateBytes(1, 500), IsPartial: true}
 		pack.Entries = listLedgerEntries(sealRecords(append(generateEvents(2), linked), listRecipients(1, 2)))
 	} else {
 		testutil.RequireSuccess(t, json.Unmarshal(must.Get(os.ReadFile(path)), &pack))

@@ -9,6 +9,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"meridian.example/meridian/document"
 	"meridian.example/meridian/internal/codec"
 	"meridian.example/meridian/ledger"
 )
@@ -30,6 +31,8 @@ type Fields struct {
 	Corrects     ledger.Hash `cbor:"3,keyasint,omitzero"`
 	// HandsTo, unless empty, names the member to which the author hands the subject over.
 	HandsTo string `cbor:"4,keyasint,omitzero"`
+	// Kind is empty unless the body is the manifest or a chunk of a file.
+	Kind document.Kind `cbor:"5,keyasint,omitzero"`
 }
 
 // Validate returns an error if recipients would refuse a record with f.
@@ -113,4 +116,6 @@ func (r Record) computeLeaf(ledgerID ledger.Hash, author uint32) ledger.Hash {
 }
 
 // Validate returns an error if recipients would refuse the record.
-func (r Record) Validate() error { return cmp.Or(validateBodySize(len(r.Body)), r.Fields.Validate()) }
+func (r Record) Validate() error {
+	return cmp.Or(validateBodySize(len(r.Body)), r.Fields.Validate(), r.validateKind())
+}

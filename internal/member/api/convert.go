@@ -22,7 +22,7 @@ func convertStatus(status writer.Status) client.EntryStatus {
 	converted := client.EntryStatus{
 		ID: status.ID, State: client.State(status.State), Reason: string(status.Reason), Detail: status.Detail,
 		EntryIDs: status.EntryIDs, Attempts: status.Attempts, Collisions: status.Collisions,
-		Height: status.Location.Height, Round: status.Location.Round, Index: status.Location.Index,
+		Height: status.Location.Height, Round: status.Location.Round, Index: status.Location.Index, Progress: convertProgress(status.Transfer),
 	}
 	if status.RecordID != status.ID {
 		converted.RecordID = status.RecordID
@@ -35,12 +35,14 @@ func convertStatus(status writer.Status) client.EntryStatus {
 
 func convertItem(item writer.Item, author string) client.Record {
 	status := convertStatus(item.Status)
-	return client.Record{
+	record := client.Record{
 		ID: item.ID, RecordID: status.RecordID, Direction: client.DirectionSent, State: status.State, Reason: status.Reason, Detail: status.Detail,
 		Cursor: item.Cursor, Author: author, Recipients: append([]string{}, item.Recipients...), IsPublic: item.IsPublic, Fields: client.Fields(item.Fields),
 		Body: append([]byte{}, item.Body...), EntryIDs: append([]ledger.Hash{}, item.EntryIDs...),
-		Height: status.Height, Round: status.Round, Time: item.Time.UTC(), SubmissionTime: item.SubmittedAt.UTC(),
+		Height: status.Height, Round: status.Round, Time: item.Time.UTC(), SubmissionTime: item.SubmittedAt.UTC(), Progress: status.Progress,
 	}
+	addFile(&record)
+	return record
 }
 
 func isPacked(recordID ledger.Hash, entryIDs []ledger.Hash) bool {

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/document"
 	"meridian.example/meridian/internal/member/private/archive"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/sequence"
@@ -107,6 +108,9 @@ func (search recordSearch) checkDisclosure(r *request, scans *scanCheck) ([]clie
 // was reset after scans checked it.
 func (search recordSearch) listProvableRecords(r *request, scans *scanCheck, skip func(_ archive.SavedRecord, cause error)) recordSequence {
 	records := sequence.FilterMap(search.listRecords(r.Context()), func(record archive.SavedRecord) (archive.SavedRecord, bool, error) {
+		if search.excludesShares && record.Fields.Kind == document.KindShare {
+			return record, false, nil
+		}
 		err := search.getReader().CheckDisclosable(record)
 		if err != nil && !errors.Is(err, archive.ErrPublic) {
 			skip(record, err)

@@ -20,7 +20,6 @@ import (
 	"meridian.example/meridian/internal/member/api"
 	"meridian.example/meridian/internal/member/api/apitest"
 	"meridian.example/meridian/internal/must"
-	"meridian.example/meridian/internal/storage/vfs/memfs"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -118,8 +117,7 @@ func newCluster(t testing.TB) *apitest.Cluster {
 }
 
 func startNode(t testing.TB, cluster *apitest.Cluster, index int, modifiers ...func(*api.Options)) *apitest.Node {
-	useEmptyDirectory := func(o *api.Options) { o.Directory = memfs.New(1) }
-	node := cluster.StartNode(index, append([]func(*api.Options){useEmptyDirectory}, modifiers...)...)
+	node := cluster.StartNode(index, modifiers...)
 	node.Client.HTTPClient.Transport = validatingTransport{&http.Transport{}, t}
 	return node
 }

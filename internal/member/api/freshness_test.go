@@ -25,8 +25,12 @@ func newValidRequest(operation string, id ledger.Hash) *http.Request {
 		"POST /v1/subscriptions/{name}/ack": `{"cursor":"1-0"}`,
 		"POST /v1/batch/status":             `{"ids":["{id}"]}`,
 		"POST /v1/entries/{id}/authorship":  "{}",
+		"POST /v1/file-hashes":              `{"size":1,"sha256":"{id}"}`,
 	}[operation]
-	line := replace(operation) + map[string]string{"POST /v1/records": "?to=member-1", "GET /v1/custody": "?subject=a", "GET /v1/disclosure": "?query=gate", "GET /v1/disclosure/count": "?query=gate"}[operation]
+	line := replace(operation) + map[string]string{
+		"POST /v1/records": "?to=member-1", "GET /v1/custody": "?subject=a", "GET /v1/disclosure": "?query=gate", "GET /v1/disclosure/count": "?query=gate",
+		"POST /v1/documents": "?to=member-1&name=a", "POST /v1/file-hashes": "?to=member-1&name=a", "GET /v1/documents/estimate": "?size=1", "POST /v1/shares": "?to=member-1&query=gate",
+	}[operation]
 	if isJSON {
 		return newRequest(line, replace(body), "Content-Type: application/json")
 	}
@@ -35,7 +39,7 @@ func newValidRequest(operation string, id ledger.Hash) *http.Request {
 
 func TestNodeThatIsBehindGivesNoWrongAnswer(t *testing.T) {
 	const monitoring = "GET /(healthz|metrics|v1/health)"
-	const independent = monitoring + "|GET /v1/(openapi.yaml|blocked-senders)|POST /v1/entries|(GET|PUT) /v1/subscriptions(/{name})?|DELETE /v1/subscriptions/{name}"
+	const independent = monitoring + "|GET /v1/(openapi.yaml|blocked-senders|documents/estimate)|POST /v1/entries|(GET|PUT) /v1/subscriptions(/{name})?|DELETE /v1/subscriptions/{name}"
 	node := startNode(t, newCluster(t), 0)
 	expired, cancel := context.WithCancel(t.Context())
 	cancel()

@@ -67,7 +67,7 @@ const (
 	PermissionRead
 	// PermissionPost submits and cancels, and reads the roster and the state of a known ID.
 	PermissionPost
-	// permissionOwner signs a statement with the member's key, and dismisses a loss.
+	// permissionOwner signs a statement with the member's key, shares records, and dismisses a loss.
 	permissionOwner
 	// PermissionAll is the set of all rights.
 	PermissionAll = PermissionMetrics | PermissionRead | PermissionPost | permissionOwner

@@ -85,7 +85,7 @@ func TestEachTokenGrantsOnlyItsOperations(t *testing.T) {
 	for token, permitted := range map[string]string{
 		"":        probes,
 		"metrics": probes + common + "|GET /metrics",
-		"post":    probes + common + "|POST /v1/(entries|records|batch|batch/status)|(GET|DELETE) /v1/entries/{id}|GET /v1/members",
+		"post":    probes + common + "|POST /v1/(entries|records|batch|batch/status|documents|file-hashes)|(GET|DELETE) /v1/entries/{id}|GET /v1/(members|documents/estimate)",
 		"read":    probes + "|GET /metrics|GET /v1/.*|POST /v1/batch/status|PUT /v1/subscriptions/{name}|POST /v1/subscriptions/{name}/ack",
 	} {
 		for operation := range node.Service.ListOperations() {

@@ -22,6 +22,8 @@ const (
 	classSubmission requestClass = iota
 	classBatch
 	classBatchStatus
+	classUpload
+	classDownload
 	classRead
 	classSearch
 	classLongPoll
@@ -41,6 +43,8 @@ var classLimits = [classCount]httpserver.Limits{
 	classSubmission:   {Name: "submissions", RequestCount: 1024, WorkerCount: 16, BufferSize: 128 * client.MaxRecordSize},
 	classBatch:        {Name: "batches", RequestCount: 32, WorkerCount: 2, BufferSize: 3 * client.MaxBatchBodySize},
 	classBatchStatus:  {Name: "batch status requests", RequestCount: 64, WorkerCount: 2, BufferSize: 64 * maxJSONBodySize},
+	classUpload:       {Name: "uploads of documents", RequestCount: 8, WorkerCount: 1, BufferSize: 1 << 20},
+	classDownload:     {Name: "downloads of documents", RequestCount: 16, WorkerCount: 2, BufferSize: 4 << 20},
 	classRead:         {Name: "reads", RequestCount: 256, WorkerCount: 4, BufferSize: 4 << 20},
 	classSearch:       {Name: "searches", RequestCount: 64, WorkerCount: 4, BufferSize: 4 << 20},
 	classLongPoll:     {Name: "long polls", RequestCount: 1024, WorkerCount: 4, BufferSize: 4 << 20},

@@ -71,15 +71,11 @@ paths:
       operationId: submitRecord
       summary: Seal a record to named members and queue its entries.
       parameters:
-        - name: to
-          in: query
-          required: true
-          explode: false
-          schema: {$ref: "#/components/schemas/Recipients"}
-        - {name: Record-Subject, in: header, schema: &subject {type: string, maxLength: 256, description: "What the record is about, such as a container."}}
-        - {name: Record-Hands-To, in: header, schema: &handsTo {type: string, description: The recipient to which the author hands the subject over.}}
-        - {name: Record-Acknowledges, in: header, schema: &acknowledges {type: string, description: The ID of a record that the author has sent or received.}}
-        - {name: Record-Corrects, in: header, schema: &corrects {type: string, description: The ID of a record of the same author that this one replaces or retracts.}}
+        - &to {name: to, in: query, required: true, explode: false, schema: {$ref: "#/components/schemas/Recipients"}}
+        - &subjectHeader {name: Record-Subject, in: header, schema: &subject {type: string, maxLength: 256, description: "What the record is about, such as a container."}}
+        - &handsToHeader {name: Record-Hands-To, in: header, schema: &handsTo {type: string, description: The recipient to which the author hands the subject over.}}
+        - &acknowledgesHeader {name: Record-Acknowledges, in: header, schema: &acknowledges {type: string, description: The ID of a record that the author has sent or received.}}
+        - &correctsHeader {name: Record-Corrects, in: header, schema: &corrects {type: string, description: The ID of a record of the same author that this one replaces or retracts.}}
         - $ref: "#/components/parameters/IdempotencyKey"
         - $ref: "#/components/parameters/OrderingKey"
         - $ref: "#/components/parameters/FirstSubmissionTime"
@@ -89,6 +85,109 @@ paths:
           application/octet-stream:
             schema: {type: string, format: binary, minLength: 1, maxLength: 65536}
       responses: *submissionResponses
+  /v1/documents:
+    post:
+      operationId: submitDocument
+      summary: Queue a file as one record. Its content uses the writes that other submissions leave.
+      parameters: &fileParameters
+        - *to
+        - {name: name, in: query, required: true, schema: &fileName {type: string, maxLength: 255, description: "A file name, without slashes or control characters."}}
+        - {name: media_type, in: query, description: "By default that of the name's extension. Parameters are dropped.", schema: {type: string}}
+        - *subjectHeader
+        - *handsToHeader
+        - *acknowledgesHeader
+        - *correctsHeader
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/OrderingKey"
+        - $ref: "#/components/parameters/FirstSubmissionTime"
+      requestBody:
+        required: true
+        content:
+          application/octet-stream:
+            schema: {type: string, format: binary, minLength: 1, maxLength: 16777216}
+      responses: *submissionResponses
+  /v1/documents/estimate:
+    get:
+      operationId: estimateDocument
+      summary: Get the time that a new document would take, if it does not compress and the member sends nothing but its documents.
+      parameters:
+        - {name: size, in: query, required: true, description: Its size in bytes., schema: {type: integer, minimum: 1}}
+      responses:
+        "200":
+          description: The estimate.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [size, seconds]
+                properties: {size: {$ref: "#/components/schemas/Unsigned"}, seconds: {$ref: "#/components/schemas/Unsigned"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/file-hashes:
+    post:
+      operationId: submitFileHash
+      summary: Queue a record with the name, size and salted hash of a file. Sending the file by other means is observable.
+      parameters: *fileParameters
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [size, sha256]
+              properties: {size: {$ref: "#/components/schemas/Unsigned"}, sha256: {$ref: "#/components/schemas/Hash"}}
+      responses: *submissionResponses
+  /v1/shares:
+    post:
+      operationId: shareRecords
+      summary: Send other members the records that GET /v1/disclosure proves. It needs the full token.
+      description: Without an idempotency key, the same records are sent to the same recipients once.
+      parameters:
+        - *to
+        - {name: dry_run, in: query, description: "Only count the records, and estimate the transfer.", schema: {type: boolean}}
+        - {name: max_record_count, in: query, description: "The status is 409 if more records match, as they may after a dry run.", schema: {type: integer}}
+        - {name: through, in: query, description: The cursor of the last record to share., schema: {type: string}}
+        - $ref: "#/components/parameters/Direction"
+        - $ref: "#/components/parameters/Counterparty"
+        - $ref: "#/components/parameters/Subject"
+        - $ref: "#/components/parameters/Query"
+        - $ref: "#/components/parameters/Since"
+        - $ref: "#/components/parameters/Until"
+        - $ref: "#/components/parameters/Stale"
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/OrderingKey"
+      responses:
+        "200":
+          description: The result of a dry run, without a status.
+          content: &shareContent
+            application/json:
+              schema:
+                type: object
+                required: [record_count, size, seconds]
+                properties:
+                  record_count: {$ref: "#/components/schemas/Unsigned"}
+                  size: {$ref: "#/components/schemas/Unsigned"}
+                  seconds: {$ref: "#/components/schemas/Unsigned"}
+                  omissions: {type: array, items: {$ref: "#/components/schemas/Omission"}}
+                  status: {$ref: "#/components/schemas/EntryStatus"}
+        "202": {description: The share is durable in the outbox., content: *shareContent}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/KeyConflict"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "429": {$ref: "#/components/responses/OutboxFull"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/records/{id}/content:
+    get:
+      operationId: getContent
+      summary: Get the file of a saved document. The status is 410 if the record `is_incomplete`.
+      parameters:
+        - $ref: "#/components/parameters/ID"
+        - $ref: "#/components/parameters/Stale"
+      responses:
+        "200": {description: The content., content: {application/octet-stream: {schema: {type: string, format: binary}}}}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/NotSaved"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/batch:
     post:
       operationId: submitBatch
@@ -727,6 +826,11 @@ components:
           description: The ID in the recipients' inboxes, if it differs, as for a record that an earlier release queued.
         reason: &reason {type: string, description: A code for why the submission waits or has failed.}
         detail: &detail {type: string, description: The reason as a sentence.}
+        progress: &progress
+          type: object
+          description: The transfer of a pending document, in bytes.
+          required: [saved_size, size, remaining_seconds]
+          properties: {saved_size: {type: integer}, size: {type: integer}, remaining_seconds: {type: integer}}
         entry_ids: {$ref: "#/components/schemas/Hashes"}
         attempts: {$ref: "#/components/schemas/Unsigned"}
         collisions: {$ref: "#/components/schemas/Unsigned"}
@@ -757,6 +861,20 @@ components:
         hands_to: *handsTo
         acknowledges: *acknowledges
         corrects: *corrects
+        kind: {type: string, enum: [document, file_hash, share], description: "Absent unless the body is the JSON of `file`."}
+        file:
+          type: object
+          required: [name, media_type, size]
+          properties:
+            name: *fileName
+            media_type: {type: string}
+            size: {$ref: "#/components/schemas/Unsigned"}
+            sha256: {$ref: "#/components/schemas/Hash"}
+            salt: {$ref: "#/components/schemas/Hash"}
+            salted_sha256: {type: string, description: "Of a `file_hash`: the SHA-256 of `salt` followed by the file's SHA-256."}
+        is_incomplete: {type: boolean, description: "The node lacks the document's content, or a share has a record that is not proved."}
+        shared_by: {type: string, description: "The member that has sent the record to this one, if that is not its author."}
+        progress: *progress
         invalid_correction: {type: string, description: "Replaces `corrects` if that names a record of another author."}
         acknowledged_by: &links
           type: array

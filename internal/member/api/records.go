@@ -10,6 +10,7 @@ import (
 	"meridian.example/meridian/internal/member/private/archive"
 	"meridian.example/meridian/internal/member/private/writer"
 	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/ledger"
 )
 
 // recordHandler lists and searches the records that the member sent or received.
@@ -156,6 +157,10 @@ func (h recordHandler) describeRecord(archived archive.SavedRecord) (client.Reco
 	record.Body, record.EntryIDs, record.Cursor = archived.Body, archived.EntryIDs, archived.Cursor.String()
 	record.Height, record.Round, record.Time = archived.GetCompletion().Height, archived.Round, archived.Time
 	record.Fields, record.FollowsGap = client.Fields(archived.Fields), archived.FollowsGap
+	if record.SharedBy, record.IsIncomplete = archived.SharedBy, archived.IsIncomplete; record.SharedBy != "" {
+		record.EntryIDs = []ledger.Hash{}
+	}
+	addFile(&record)
 	err := h.addLinks(&record)
 	return record, err
 }

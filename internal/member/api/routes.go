@@ -38,10 +38,15 @@ func (s *Service) listRoutes() []route {
 	submissions, records := submissionHandler{s.reader}, recordHandler{s.reader}
 	proofs, blocks := proofHandler{s.reader, s.options.Keyring}, blockHandler{s.reader, s.options.Genesis}
 	status, subscriptions := statusHandler{s.reader, s.guard}, s.newSubscriptionHandler()
+	documents := documentHandler{submissions, s.options.Directory}
 	return []route{
 		{post, "/v1/entries", submissions.submitEntry, write, classSubmission, outbox, ""},
 		{post, "/v1/records", submissions.submitRecord, write, classSubmission, outbox, "to"},
 		{post, "/v1/batch", submissions.submitBatch, write, classBatch, outbox, ""},
+		{post, "/v1/documents", documents.submitDocument, write, classUpload, outbox, "to name media_type"},
+		{get, "/v1/documents/estimate", documents.estimateDocument, read | write, classRead, outbox, "size"},
+		{post, "/v1/file-hashes", documents.submitFileHash, write, classSubmission, outbox, "to name media_type"},
+		{post, "/v1/shares", documents.shareMatches, permissionOwner, classBulkProof, all, "to dry_run max_record_count through direction counterparty subject" + filter},
 		{http.MethodDelete, "/v1/entries/{id}", submissions.cancelEntry, write, classSubmission, outbox, ""},
 		{get, "/v1/entries/{id}", submissions.getEntry, read | write, classRead, outbox, "wait stale"},
 		{post, "/v1/batch/status", submissions.getBatchStatus, read | write, classBatchStatus, outbox, "wait stale"},
@@ -51,6 +56,7 @@ func (s *Service) listRoutes() []route {
 		{get, "/v1/records", records.readTimeline, read, classRead, all, paging + "direction counterparty subject" + filter},
 		{get, "/v1/custody", records.getCustody, read, classRead, all, "subject at stale"},
 		{get, "/v1/records/{id}", records.getRecord, read, classRead, all, "stale"},
+		{get, "/v1/records/{id}/content", documents.getContent, read, classDownload, all, "stale"},
 		{get, "/v1/blocked-senders", records.listBlockedSenders, read, classRead, componentReceived, ""},
 		{http.MethodPut, "/v1/blocked-senders/{name}", records.blockSender, permissionOwner, classRead, componentReceived, "purge"},
 		{http.MethodDelete, "/v1/blocked-senders/{name}", records.unblockSender, permissionOwner, classRead, componentReceived, ""},

@@ -22,6 +22,8 @@ type recordSearch struct {
 	// counterparty is set if sent records are selected by recipient, which only the outbox knows.
 	counterparty string
 	holds        *holdScope
+	// excludesShares omits the records of document.KindShare from a disclosure.
+	excludesShares bool
 }
 
 func (v nodeView) newRecordSearch(filter client.RecordFilter) recordSearch {

@@ -31,7 +31,7 @@ type Options struct {
 	// default because the timing of requests reveals the member's activity even under
 	// TLS; set it only on a network that is as trusted as the node.
 	AllowRemote bool
-	// Directory is the data directory, which holds the subscriptions.
+	// Directory is the data directory, which holds the subscriptions and the documents during their upload.
 	Directory vfs.FS
 	// AllowRemoteWebhooks is the member's setting of that name.
 	AllowRemoteWebhooks bool

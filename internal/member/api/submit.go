@@ -23,59 +23,74 @@ const maxRecipientListSize = 4096
 type submissionHandler struct{ freshReader }
 
 func (h submissionHandler) submitEntry(r *request) error {
-	return h.submitBody(r, client.Submission{IsPublic: true})
+	submission, err := r.parseSubmission(client.Submission{IsPublic: true})
+	if err == nil {
+		submission.Payload, err = r.ReadBody(ledger.MaxPayloadSize)
+	}
+	if err != nil {
+		return err
+	}
+	return h.queueSingle(r, submission)
 }
 
 func (h submissionHandler) submitRecord(r *request) error {
+	submission, err := r.parseSealedSubmission()
+	if err == nil {
+		submission.Payload, err = r.ReadBody(client.MaxRecordSize)
+	}
+	if err != nil {
+		return addHintIfTooLarge(err, "POST /v1/documents takes a larger file")
+	}
+	return h.queueSingle(r, submission)
+}
+
+func (r *request) parseSealedSubmission() (client.Submission, error) {
 	names := r.query.Get("to")
 	if names == "" {
-		return newError(http.StatusBadRequest, "parameter to is missing, expected 1 to %d member names separated by commas", client.MaxRecipientCount)
+		return client.Submission{}, newError(http.StatusBadRequest, "parameter to is missing, expected 1 to %d member names separated by commas", client.MaxRecipientCount)
 	}
-	return h.submitBody(r, client.Submission{Recipients: strings.Split(names, ",")})
+	return r.parseSubmission(client.Submission{Recipients: strings.Split(names, ",")})
 }
 
-func getMaxPayloadSize(submission client.Submission) int {
-	if submission.IsPublic {
-		return ledger.MaxPayloadSize
-	}
-	return client.MaxRecordSize
-}
-
-// submitBody completes submission with the request's headers and body, and queues it.
-func (h submissionHandler) submitBody(r *request, submission client.Submission) (err error) {
+// parseSubmission completes submission with the request's headers.
+func (r *request) parseSubmission(submission client.Submission) (client.Submission, error) {
 	for _, name := range []string{"Idempotency-Key", "Ordering-Key", "First-Submission-Time", client.SubjectHeader, client.HandsToHeader, client.AcknowledgesHeader, client.CorrectsHeader} {
 		if count := len(r.Header.Values(name)); count > 1 {
-			return newError(http.StatusBadRequest, "header %s occurs %d times, expected at most once", name, count)
+			return submission, newError(http.StatusBadRequest, "header %s occurs %d times, expected at most once", name, count)
 		}
 	}
 	submission.IdempotencyKey, submission.OrderingKey = r.Header.Get("Idempotency-Key"), r.Header.Get("Ordering-Key")
 	submission.Fields = r.parseFields()
 	submission.FirstSubmissionTime = r.parseTime("header First-Submission-Time", r.Header.Get("First-Submission-Time"))
 	if err := cmp.Or(r.parseErr, submission.Validate()); err != nil {
-		return newError(http.StatusBadRequest, "%v", err)
+		return submission, newError(http.StatusBadRequest, "%v", err)
 	}
-	submission.Payload, err = r.ReadBody(getMaxPayloadSize(submission))
+	return submission, nil
+}
+
+func (h submissionHandler) queueSingle(r *request, submission client.Submission) error {
+	statuses, err := h.queueSubmissions(r, []client.Submission{submission}, h.node.Writer().Submit)
 	if err != nil {
 		return err
 	}
-	statuses, err := h.queueSubmissions(r, false, submission)
-	if err != nil {
-		return err
-	}
-	r.GetResponseHeader().Set("Location", "/v1/entries/"+statuses[0].ID.String())
-	return r.WriteJSON(http.StatusAccepted, convertStatus(statuses[0]))
+	return r.writeAccepted(statuses[0])
+}
+
+func (r *request) writeAccepted(status writer.Status) error {
+	r.GetResponseHeader().Set("Location", "/v1/entries/"+status.ID.String())
+	return r.WriteJSON(http.StatusAccepted, convertStatus(status))
 }
 
 // queueSubmissions gives a node that has just started the time to learn the current roster, or that
-// rounds are paused. Submit makes its own checks, so a wait may fail. It succeeds at most once,
+// rounds are paused. submit makes its own checks, so a wait may fail. It succeeds at most once,
 // because each success queues the items without an idempotency key.
-func (h submissionHandler) queueSubmissions(r *request, isBatch bool, items ...client.Submission) ([]writer.Status, error) {
+func (h submissionHandler) queueSubmissions(r *request, items []client.Submission, submit func([]writer.SubmissionInput) ([]writer.Status, error)) ([]writer.Status, error) {
 	if err := h.resolveLinks(r, items); err != nil {
 		return nil, err
 	}
 	submissions := convertSlice(items, func(item client.Submission) writer.SubmissionInput {
 		return writer.SubmissionInput{
-			IsPublic: item.IsPublic, Recipients: item.Recipients, Body: item.Payload, Fields: seal.Fields(item.Fields), IsBatchItem: isBatch,
+			IsPublic: item.IsPublic, Recipients: item.Recipients, Body: item.Payload, Fields: seal.Fields(item.Fields),
 			IdempotencyKey: item.IdempotencyKey, OrderingKey: item.OrderingKey, FirstSubmittedAt: item.FirstSubmissionTime,
 		}
 	})
@@ -84,16 +99,16 @@ func (h submissionHandler) queueSubmissions(r *request, isBatch bool, items ...c
 	if mayRepeatRecord && outbox.IsStarting() { // a repetition gets the ID of the original only from the archive
 		_ = h.waitForCheck(r, h.newRecordSource(componentSent).checkCurrent)
 	}
-	statuses, err := outbox.Submit(submissions)
+	statuses, err := submit(submissions)
 	if errors.Is(err, mailbox.ErrBehind) { // a refused call has queued nothing
 		_ = h.waitForCheck(r, h.checkRosterRecent)
-		statuses, err = outbox.Submit(submissions)
+		statuses, err = submit(submissions)
 	}
 	if errors.Is(err, writer.ErrUnknownRecipient) { // a block in transit may admit the recipient
 		if err := h.waitForCheck(r, h.newRosterSource().checkCurrent); err != nil {
 			return nil, err
 		}
-		statuses, err = outbox.Submit(submissions)
+		statuses, err = submit(submissions)
 	}
 	if slices.ContainsFunc(statuses, func(status writer.Status) bool { return status.Reason == writer.ReasonCancelling }) {
 		_ = h.waitForCheck(r, h.checkStarted)
@@ -128,7 +143,10 @@ func (h submissionHandler) submitBatch(r *request) error {
 	if err != nil {
 		return err
 	}
-	statuses, err := h.queueSubmissions(r, true, items...)
+	statuses, err := h.queueSubmissions(r, items, func(inputs []writer.SubmissionInput) ([]writer.Status, error) {
+		inputs[0].IsBatchItem = true // Several inputs are a batch anyway.
+		return h.node.Writer().Submit(inputs)
+	})
 	if failure, isItem := errors.AsType[*writer.ItemError](err); isItem {
 		return fmt.Errorf("items[%d]: %w", failure.Index, err)
 	} else if err != nil {

@@ -50,6 +50,21 @@ export interface EntryStatus {
   detail?: string;
   height: number;
   time?: string;
+  progress?: Progress;
+}
+
+/** The transfer of a pending document. */
+export interface Progress {
+  saved_size: number;
+  size: number;
+  remaining_seconds: number;
+}
+
+export interface ShareResult {
+  record_count: number;
+  seconds: number;
+  omissions?: Omission[];
+  status?: EntryStatus;
 }
 
 /** The offsets of a match. `end` is exclusive. */
@@ -82,6 +97,10 @@ export interface LedgerRecord extends EntryStatus {
   acknowledged_by?: Link[];
   corrected_by?: Link[];
   follows_gap?: boolean;
+  kind?: "document" | "file_hash" | "share";
+  file?: { name: string; size: number; media_type?: string };
+  is_incomplete?: boolean;
+  shared_by?: string;
 }
 
 export interface Link {

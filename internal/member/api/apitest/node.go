@@ -81,7 +81,7 @@ func (c *Cluster) RestoreNode(index int, backup Disks, modifiers ...func(*api.Op
 		n.health.Groups[index].Name = group.Name
 	}
 	_, rotatedKeys := c.Chain.NewMember(n.health.Name, 1)
-	options := api.Options{Node: n, Genesis: genesis, GetTokens: getTokens, Keyring: &config.Keyring{
+	options := api.Options{Node: n, Genesis: genesis, Directory: memfs.New(1), GetTokens: getTokens, Keyring: &config.Keyring{
 		SigningKeys: []ed25519.PrivateKey{keys.SigningKey, rotatedKeys.SigningKey},
 		SealKeys:    []*ecdh.PrivateKey{keys.SealKey, rotatedKeys.SealKey}, EntrySecret: keys.EntrySecret,
 	}}

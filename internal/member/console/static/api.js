@@ -44,6 +44,11 @@ export function hasPermission(permission) {
   return findToken(permission) !== undefined;
 }
 
+/** Reports whether the token for posts also reads, as the full token does. */
+export function hasFullToken() {
+  return permissionsByToken.get(findToken("post") ?? "")?.includes("read") ?? false;
+}
+
 /** Returns the Date header of the latest response, which is never ahead of the node's clock. */
 export function getNodeTime() {
   return nodeTime;
@@ -57,7 +62,9 @@ export function estimateNodeTime() {
 /**
  * @typedef {object} RequestOptions
  * @property {string} [method] defaults to POST if `body` is set, and otherwise to GET
- * @property {object} [body]
+ * @property {object} [body] a Blob, or a value to encode as JSON
+ * @property {Record<string, string>} [headers]
+ * @property {number} [expectedSize] that of a successful response which is not JSON
  * @property {Permission} [permission] selects the token; defaults to "read"
  * @property {string} [token] overrides `permission`
  * @property {AbortSignal} [signal]
@@ -69,15 +76,15 @@ export function estimateNodeTime() {
  * @param {string} path relative to /v1/
  * @param {RequestOptions} options
  */
-export async function fetchResponse(path, { body, method = body ? "POST" : "GET", permission = "read", token, signal, timeoutMs = REQUEST_TIMEOUT_MS }) {
+export async function fetchResponse(path, { body, headers, expectedSize, method = body ? "POST" : "GET", permission = "read", token, signal, timeoutMs = REQUEST_TIMEOUT_MS }) {
   token ??= findToken(permission) ?? getTokens()[0];
   if (/[^!-~]/.test(token)) throw new ApiError(401, "token is not printable ASCII");
   let refusal;
   try {
     const response = await fetch(`v1/${path}`, {
       method,
-      headers: { Authorization: `Bearer ${token}`, "Content-Type": "application/json" },
-      body: body && JSON.stringify(body),
+      headers: { Authorization: `Bearer ${token}`, "Content-Type": body instanceof Blob ? "application/octet-stream" : "application/json", ...headers },
+      body: body instanceof Blob ? body : body && JSON.stringify(body),
       cache: "no-store",
       signal: AbortSignal.any([AbortSignal.timeout(timeoutMs), ...(signal ? [signal] : [])]),
     });
@@ -87,7 +94,8 @@ export async function fetchResponse(path, { body, method = body ? "POST" : "GET"
     clockOffsetMs = nodeTime.getTime() - Date.now();
     // A response that a proxy has cut short is not JSON.
     const content = await response.blob();
-    const value = JSON.parse(await content.text());
+    const value = response.ok && expectedSize ? undefined : JSON.parse(await content.text());
+    if (response.ok && expectedSize && content.size !== expectedSize) throw new Error(`the response has ${content.size} bytes, expected ${expectedSize}`);
     if (response.ok) return { headers: response.headers, content, value };
     refusal = new ApiError(response.status, value.error);
   } catch (cause) {

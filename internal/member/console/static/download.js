@@ -5,7 +5,7 @@ import { createElement } from "./dom.js";
 import { runAction } from "./errors.js";
 import { formatOmissions } from "./format.js";
 
-const DOWNLOAD_TIMEOUT_MS = 600_000;
+export const TRANSFER_TIMEOUT_MS = 600_000;
 const DOWNLOAD_URL_LIFETIME_MS = 60_000;
 
 /** @param {string} fileName @param {BlobPart} content */
@@ -22,7 +22,7 @@ export function downloadFile(fileName, content) {
  * @param {AbortSignal} [signal]
  */
 export async function downloadResponse(baseName, path, checkValue, signal) {
-  const { headers, content, value } = await fetchResponse(path, { timeoutMs: DOWNLOAD_TIMEOUT_MS, signal });
+  const { headers, content, value } = await fetchResponse(path, { timeoutMs: TRANSFER_TIMEOUT_MS, signal });
   await checkValue?.(value);
   signal?.throwIfAborted();
   const omissions = formatOmissions(JSON.parse(headers.get("Meridian-Omissions") ?? "[]"));

@@ -10,6 +10,11 @@ export function formatCount(count, singular, plural = `${singular}s`) {
   return `${formatNumber(count)} ${count === 1 ? singular : plural}`;
 }
 
+/** @param {number} seconds an estimate */
+export function formatDuration(seconds) {
+  return seconds < 120 ? formatCount(seconds, "second") : formatCount(Math.round(seconds / 60), "minute");
+}
+
 /**
  * Uses UTC, so that all parties to a record read the same time. Keeps a fraction of a second,
  * so that the result selects its record as a value of `--until`.

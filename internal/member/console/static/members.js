@@ -5,6 +5,11 @@ import { createElement, getTypedElement, setContent } from "./dom.js";
 
 const MAX_SUGGESTION_COUNT = 20;
 
+/** Returns the distinct names of a list, sorted. @param {string} text */
+export function parseMemberNames(text) {
+  return [...new Set(text.split(/[,\s]+/).filter(Boolean))].sort();
+}
+
 /**
  * Fills the datalist #inputId-names with completions of the input's last name.
  * @param {string} inputId

@@ -39,7 +39,7 @@ export function addRecentPost(record) {
   setRows([new RecordRow(record), ...rows.filter((row) => row.id !== record.id)]);
   if (hasPermission("read")) return;
   // Browsers write session storage to disk, so it gets no body.
-  const posts = [{ ...record, body: null }, ...loadTabPosts().filter(({ id }) => id !== record.id)];
+  const posts = [{ ...record, body: null, file: undefined }, ...loadTabPosts().filter(({ id }) => id !== record.id)];
   sessionStorage.setItem(TAB_POSTS_STORAGE_KEY, JSON.stringify(posts.slice(0, TAB_POST_COUNT)));
 }
 
@@ -48,7 +48,7 @@ async function fetchRecentPosts(signal) {
   if (hasPermission("read")) return fetchJson(`outbox?before=end&limit=${RECENT_POST_COUNT}`, { signal });
   const posts = loadTabPosts();
   const statuses = await fetchStatuses(posts.map(({ id }) => id), signal);
-  return { records: posts.map((post, index) => ({ ...post, reason: undefined, detail: undefined, ...statuses[index] })) };
+  return { records: posts.map((post, index) => ({ ...post, reason: undefined, detail: undefined, progress: undefined, ...statuses[index] })) };
 }
 
 export function openOverview() {

@@ -3,11 +3,12 @@
 import { fetchJson } from "./api.js";
 import { createElement, getElement, getTypedElement, handleClicks, handleSubmissions, setContent } from "./dom.js";
 import { clearError, runAction } from "./errors.js";
+import { describeTransferTime, MAX_DOCUMENT_SIZE, MAX_HASHED_SIZE, postFile } from "./files.js";
 import { formatCount, formatTime } from "./format.js";
-import { suggestMemberNames } from "./members.js";
+import { parseMemberNames, suggestMemberNames } from "./members.js";
 import { addRecentPost } from "./overview.js";
 import { LINK_EVENT } from "./record-row.js";
-import { initializeUnconfirmed, sendIdempotently } from "./unconfirmed.js";
+import { computeChecksum, initializeUnconfirmed, sendIdempotently } from "./unconfirmed.js";
 
 /** @import {EntryStatus, LedgerRecord} from "../types" */
 
@@ -20,6 +21,8 @@ const publicInput = getTypedElement("is-public", HTMLInputElement);
 const recipientsInput = getTypedElement("recipients", HTMLInputElement);
 const bodyInput = getTypedElement("body", HTMLTextAreaElement);
 const fileInput = getTypedElement("file", HTMLInputElement);
+const keepsNameInput = getTypedElement("keeps-name", HTMLInputElement);
+const hashOnlyInput = getTypedElement("is-hash-only", HTMLInputElement);
 const orderingKeyInput = getTypedElement("ordering-key", HTMLInputElement);
 const subjectInput = getTypedElement("subject", HTMLInputElement);
 const handsToInput = getTypedElement("hands-to", HTMLInputElement);
@@ -88,8 +91,28 @@ function handleEdit() {
   renderForm();
 }
 
+/** Returns undefined unless the form posts a file with its name. */
+function getFileKind() {
+  const file = fileInput.files?.[0];
+  if (!file || publicInput.checked) return undefined;
+  if (hashOnlyInput.checked) return "file_hash";
+  return keepsNameInput.checked || file.size > MAX_RECORD_SIZE ? "document" : undefined;
+}
+
 function getMaxSize() {
-  return publicInput.checked ? MAX_ENTRY_SIZE : MAX_RECORD_SIZE;
+  return { none: publicInput.checked ? MAX_ENTRY_SIZE : MAX_RECORD_SIZE, document: MAX_DOCUMENT_SIZE, file_hash: MAX_HASHED_SIZE }[getFileKind() ?? "none"];
+}
+
+async function renderFileNotice() {
+  const [file, kind] = [fileInput.files?.[0], getFileKind()];
+  getElement("file-options").hidden = !file || publicInput.checked;
+  getElement("keeps-name-field").hidden = hashOnlyInput.checked || (file?.size ?? 0) > MAX_RECORD_SIZE;
+  getElement("hash-only-field").hidden = !isSecureContext; // Only there does a browser compute digests.
+  if (kind === "file_hash") return setContent("file-notice", "Only its name, size and salted hash are posted. Sending the file itself by other means is observable, and shows who deals with whom.");
+  if (!kind || !file?.size) return setContent("file-notice");
+  if (file.size > MAX_DOCUMENT_SIZE) return setContent("file-notice", "It is too large for a document. You can post its salted hash.");
+  const text = await describeTransferTime(file.size).catch(() => ""); // The health loop reports an unreachable node.
+  if (fileInput.files?.[0] === file && getFileKind() === kind) setContent("file-notice", text);
 }
 
 function renderForm() {
@@ -103,12 +126,14 @@ function renderForm() {
   if (isPublic) getElement("republish-hint").hidden = true;
   getElement("remove-file").hidden = !file;
   bodyInput.disabled = Boolean(file);
+  if (!file) keepsNameInput.checked = hashOnlyInput.checked = false;
+  renderFileNotice();
   setContent("body-hint", `${isPublic ? "not encrypted" : "encrypted"}, up to ${formatCount(getMaxSize(), "byte")}`);
   setContent("post-button", isPublic ? "Publish" : "Post", ...(file ? [" ", createElement("bdi", "", file.name)] : []), isPublic ? " to every member" : "");
 }
 
-/** Returns `body` in base64. @param {Blob} body */
-async function readPayload(body) {
+/** @param {Blob} body */
+async function readContent(body) {
   const maxSize = getMaxSize();
   if (body.size > maxSize) throw new Error(`The content has ${formatCount(body.size, "byte")}, and the limit is ${formatCount(maxSize, "byte")}.`);
   const buffer = await body.arrayBuffer().catch((cause) => {
@@ -116,6 +141,11 @@ async function readPayload(body) {
     throw new Error("The file was changed, moved or locked after you chose it. Nothing was posted: choose it again.", { cause });
   });
   if (buffer.byteLength === 0) throw new Error("The file is empty.");
+  return buffer;
+}
+
+/** @param {ArrayBuffer} buffer */
+function encodeBase64(buffer) {
   return btoa(Array.from(new Uint8Array(buffer), (byte) => String.fromCharCode(byte)).join(""));
 }
 
@@ -132,9 +162,10 @@ function checkAccepted(result) {
 async function postRecord() {
   // Every field is read before the first await, since the form stays editable.
   const file = fileInput.files?.[0];
+  const kind = getFileKind();
   const text = bodyInput.value;
   const recipients = recipientsInput.value;
-  const audience = publicInput.checked ? { public: true } : { to: [...new Set(recipients.split(/[,\s]+/).filter(Boolean))].sort() };
+  const audience = publicInput.checked ? { public: true } : { to: parseMemberNames(recipients) };
   const orderingKey = orderingKeyInput.value.trim();
   const postedLink = link;
   // An empty field is absent, so that a post without fields has the content by which an earlier release knew it.
@@ -142,15 +173,18 @@ async function postRecord() {
   const fields = audience.public ? {} : { subject: subjectInput.value.trim() || undefined, hands_to: handsToInput.value.trim() || undefined, ...link };
   setContent("post-result");
   if (audience.to?.length === 0) throw new Error("Name at least one recipient.");
-  const content = { ...audience, ...fields, payload: await readPayload(file ?? new Blob([text])) };
+  const buffer = await readContent(file ?? new Blob([text]));
+  const manifest = kind && file && { name: file.name, size: file.size };
+  const content = { ...audience, ...fields, payload: manifest ? "" : encodeBase64(buffer), ...(manifest && { kind, ...manifest, checksum: computeChecksum(new Uint8Array(buffer)) }) };
   // No post inherits the readers of another. A public post resets them before its request, whose
   // response may be slow or lost. A sealed post keeps them for a retry until it is acknowledged.
   if (audience.public) recipientsInput.value = subjectInput.value = handsToInput.value = "";
   sealedInput.checked = true;
   getElement("republish-hint").hidden = true;
   renderForm();
-  const description = `${formatCount(atob(content.payload).length, "byte")} to ${audience.to?.join(", ") ?? "every member"}`;
+  const description = `${formatCount(buffer.byteLength, "byte")} to ${audience.to?.join(", ") ?? "every member"}`;
   const { response, firstSubmissionTime } = await sendIdempotently(content, description, async (identity, postTime) => {
+    if (kind && manifest) return { ...await postFile(kind, manifest.name, buffer, audience.to ?? [], { ...fields, ...identity, ordering_key: orderingKey }), submission_time: postTime };
     /** @type {{statuses: EntryStatus[]}} */
     const { statuses } = await fetchJson("batch", { permission: "post", body: { items: [{ ...content, ...identity, ordering_key: orderingKey }] } });
     return { ...statuses[0], submission_time: postTime };
@@ -172,5 +206,5 @@ async function postRecord() {
   setContent("post-result", firstSubmissionTime
     ? `The node has one copy of ${earlierPost || "this post"}, which you first submitted at ${formatTime(firstSubmissionTime)}.`
     : `The node has accepted ${earlierPost || "your post"}.`, isReplaced ? " What the form holds now has not been posted." : "");
-  addRecentPost({ ...response, ...audience, ...fields, direction: "sent", body: content.payload, author: "", is_author_key_retired: false, cursor: "" });
+  addRecentPost({ ...response, ...audience, ...fields, direction: "sent", body: content.payload, kind, file: manifest, author: "", is_author_key_retired: false, cursor: "" });
 }

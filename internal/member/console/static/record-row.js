@@ -5,6 +5,7 @@ import { createBodyView } from "./body.js";
 import { createBadge, createElement, createNotice, setContent } from "./dom.js";
 import { createActionButton, createErrorOutput, createReceiptButton, downloadFile, downloadResponse } from "./download.js";
 import { clearError } from "./errors.js";
+import { createFileViews, describeProgress, downloadDocument } from "./files.js";
 import { formatOmissions, formatSentence, formatTime } from "./format.js";
 import { createLinkViews } from "./links.js";
 import { convertToBytes } from "./text.js";
@@ -38,6 +39,7 @@ const REASON_TEXTS = {
   scanning: "Checking that it was not saved before.",
   starting: "Waiting until the node has started.",
   storing: "Being written to the node's disk.",
+  transferring: "Its content is being sent.",
 };
 
 /** @param {EntryStatus} status */
@@ -46,11 +48,12 @@ function isPending({ state }) {
 }
 
 /** @param {EntryStatus} status @returns {(Node | string)[]} */
-function describeStatus({ state, reason = "", detail = "", height, time }) {
+function describeStatus({ state, reason = "", detail = "", height, time, progress }) {
   if (state === "cancelled") return ["It will never be saved."];
   if (state === "unknown") return ["It is no longer in the node's outbox."];
   if (state === "failed") return [`It will never be saved. ${formatSentence(detail)}`];
   if (state === "unverifiable") return [`It may have been saved, so it is not sent again: ask its readers. ${formatSentence(detail)}`];
+  if (progress && ["transferring", "in_flight", "next_round"].includes(reason)) return describeProgress(progress);
   if (state !== "saved") return [REASON_TEXTS[reason] ?? formatSentence(detail)];
   const link = Object.assign(createElement("a", "", `block ${height}`), { href: appendQuery("#blocks", { height }) });
   return [time ? `${formatTime(time)}, ` : "", hasPermission("read") ? link : link.text];
@@ -58,7 +61,7 @@ function describeStatus({ state, reason = "", detail = "", height, time }) {
 
 /** @param {LedgerRecord} record */
 function describeParties(record) {
-  if (record.direction === "received") return `From ${record.author}`;
+  if (record.direction === "received") return `From ${record.author}${record.shared_by ? `, shared by ${record.shared_by}` : ""}`;
   if (record.public) return "Published to every member";
   return record.to?.length ? `To ${record.to.join(", ")}` : "Sent, recipients not stored";
 }
@@ -78,15 +81,17 @@ export class RecordRow {
   constructor(record, offersLink = false) {
     const { id, body } = record;
     const errorOutput = this.#errorOutput;
+    const hasContent = Boolean(record.file) && record.kind !== "file_hash";
     const downloadButton = createActionButton("Download", "Saves the exact content as a file.", errorOutput,
-      async () => downloadFile(`record-${id}`, convertToBytes(atob(body ?? ""))));
-    downloadButton.hidden = !body;
-    this.#savedRecordButtons = hasPermission("read") ? [createReceiptButton(id, errorOutput)] : [];
+      async () => (hasContent ? downloadDocument(record) : downloadFile(`record-${id}`, convertToBytes(atob(body ?? "")))));
+    downloadButton.hidden = record.file ? !hasContent || Boolean(record.is_incomplete) || !hasPermission("read") : !body;
+    this.#savedRecordButtons = hasContent ? [downloadButton] : [];
+    if (hasPermission("read") && !record.shared_by) this.#savedRecordButtons.push(createReceiptButton(id, errorOutput));
     if (hasPermission("read") && !record.public) {
       this.#savedRecordButtons.push(createActionButton("Disclosure", "Proves author, time and content. Whoever gets the file can read the record.", errorOutput,
         () => downloadResponse(`disclosure-${id}`, `records/${id}/disclosure`)));
     }
-    if (offersLink && hasPermission("post") && !record.public) {
+    if (offersLink && hasPermission("post") && !record.public && record.kind !== "share") {
       const [label, title] = record.direction === "received" ? ["Acknowledge", "Starts a post that acknowledges this record."] : ["Correct", "Starts a post that replaces or retracts this record."];
       this.#savedRecordButtons.push(createActionButton(label, title, errorOutput, async () => dispatchEvent(new CustomEvent(LINK_EVENT, { detail: record }))));
     }
@@ -101,7 +106,7 @@ export class RecordRow {
       this.#statusLine,
       record.is_author_key_retired ? createNotice("bad", "Confirm this record with its author.", "Its signing key was retired before it was saved.") : "",
       ...createLinkViews(record),
-      ...(body ? createBodyView(body, record.matches) : []),
+      ...(body && !record.file ? createBodyView(body, record.matches) : createFileViews(record)),
       createElement("div", "toolbar actions", downloadButton, ...this.#savedRecordButtons, this.#cancelButton),
       errorOutput);
     this.element.dataset.id = id;

@@ -1,7 +1,7 @@
 // The inbox, outbox and timeline views. A page is loaded once per history entry: later
 // records only add a notice, so that no row moves.
 
-import { appendQuery, fetchJson, fetchResponse } from "./api.js";
+import { appendQuery, fetchJson, fetchResponse, hasFullToken } from "./api.js";
 import { getElement, handleClicks, handleSubmissions, setContent, setEnabled } from "./dom.js";
 import { downloadResponse } from "./download.js";
 import { clearError, isBehindError, isNodeBehind, runAction } from "./errors.js";
@@ -12,6 +12,7 @@ import { countArrivals, countShownMatches, loadPage } from "./record-page.js";
 import { RecordRow, refreshStatuses, renderOmissions } from "./record-row.js";
 import { getRoute, pushRoute } from "./route.js";
 import { convertDates, fillSearchForm, hasCondition, isShownInForm, readFilter } from "./search-form.js";
+import { initializeShareForm, withdrawShare } from "./share.js";
 import { getViewState, updateViewState } from "./view-state.js";
 
 /** @import {LoadedPage, PageFetcher} from "./record-page.js" */
@@ -43,7 +44,11 @@ let disclosureController = new AbortController();
 export function initializeRecords() {
   suggestMemberNames("counterparty");
   handleSubmissions("search-form", () => pushRoute(readFilter()));
-  getElement("search-form").addEventListener("input", renderDisclosureToolbar);
+  getElement("search-form").addEventListener("input", () => {
+    withdrawShare();
+    renderDisclosureToolbar();
+  });
+  initializeShareForm(() => (page?.anchor && isShownInForm(filter) ? { ...getDisclosureQuery(page.anchor.latestCursor), stale: allowsStale() } : undefined));
   handleClicks("search-clear", () => pushRoute({}));
   handleClicks("records-stale", () => pushRoute({ ...getRoute().parameters, stale: "true" }));
   handleClicks("records-latest", () => pushRoute({ ...filter, stale: allowsStale(), before: "end" }));
@@ -61,6 +66,7 @@ function allowsStale() {
 function renderDisclosureToolbar() {
   const matchCount = page?.matchCount ?? 0;
   getElement("disclosure-toolbar").hidden = !page || disclosableCount === 0;
+  getElement("share-form").hidden = !page || disclosableCount === 0 || !hasFullToken();
   const matches = formatCount(matchCount, "match", "matches");
   const contents = disclosableCount < matchCount ? `${formatNumber(disclosableCount)} of the ${matches}. The others, such as public posts, have no such proof` : matches;
   setEnabled("search-disclosure", isShownInForm(filter));
@@ -102,6 +108,7 @@ function discardPage() {
   page = undefined;
   nextSearchTime = 0;
   updateViewState({ anchor: undefined });
+  withdrawShare();
   renderDisclosureToolbar();
 }
 
@@ -125,6 +132,7 @@ export function openRecords() {
   disclosureController.abort(new Error("No file was saved, because you left the list before its disclosure arrived."));
   page = undefined;
   rows = [];
+  withdrawShare();
   nextSearchTime = 0;
   getElement("records-view").dataset.view = view;
   getElement("records-stale").hidden = true;

@@ -65,11 +65,17 @@ export async function initializeUnconfirmed() {
 /**
  * Uses 32-bit FNV-1a, because crypto.subtle is absent on a remote origin without TLS. A collision
  * loses nothing: the node refuses a known idempotency key with other content.
- * @param {object} content
+ * @param {Uint8Array} bytes
  */
+export function computeChecksum(bytes) {
+  let hash = 0x811c9dc5;
+  for (let index = 0; index < bytes.length; index++) hash = Math.imul(hash ^ bytes[index], 0x01000193);
+  return hash >>> 0;
+}
+
+/** @param {object} content */
 function computeStorageKey(content) {
-  const bytes = new TextEncoder().encode(JSON.stringify(content));
-  return STORAGE_KEY_PREFIX + bytes.reduce((hash, byte) => Math.imul(hash ^ byte, 0x01000193) >>> 0, 0x811c9dc5);
+  return STORAGE_KEY_PREFIX + computeChecksum(new TextEncoder().encode(JSON.stringify(content)));
 }
 
 /** @param {string} storageKey @returns {UnconfirmedPost | null} */

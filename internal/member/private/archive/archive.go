@@ -59,7 +59,9 @@ type Options struct {
 	// FS is the archive's directory. The caller closes it.
 	FS     vfs.FS
 	Ledger Ledger
-	IsSent bool
+	// Genesis verifies the shares that are received.
+	Genesis *ledger.Genesis
+	IsSent  bool
 	// IsImporting means that a transaction can add records of pruned blocks, and is repeated after a crash.
 	IsImporting bool
 }

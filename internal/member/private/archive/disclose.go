@@ -2,6 +2,7 @@ package archive
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/disclosure"
+	"meridian.example/meridian/document"
 	"meridian.example/meridian/internal/crypto/seal"
 	"meridian.example/meridian/internal/gate"
 	"meridian.example/meridian/internal/storage/store"
@@ -22,7 +24,7 @@ func (r Reader) CheckDisclosable(record SavedRecord) error {
 		return ErrPublic
 	case slices.Contains(record.Locations, store.Location{}):
 		return ErrNoProof
-	case !record.IsAuthorKeyRetired:
+	case !record.IsAuthorKeyRetired || record.SharedBy != "":
 		return nil
 	}
 	_, err := r.buildMessage(newPendingMessage(&record))
@@ -58,11 +60,22 @@ type pendingMessage struct {
 	completion Cursor
 	time       time.Time
 	isSent     bool
-	ids        []ledger.Hash
+	// ids names the records whose entries the archive has, and sharedIDs the others.
+	ids, sharedIDs []ledger.Hash
 }
 
 func newPendingMessage(record *SavedRecord) *pendingMessage {
-	return &pendingMessage{completion: record.GetCompletion(), time: record.Time, isSent: record.IsSent, ids: []ledger.Hash{record.ID}}
+	pending := &pendingMessage{completion: record.GetCompletion(), time: record.Time, isSent: record.IsSent}
+	pending.addRecord(record)
+	return pending
+}
+
+func (p *pendingMessage) addRecord(record *SavedRecord) {
+	if record.SharedBy != "" {
+		p.sharedIDs = append(p.sharedIDs, record.ID)
+	} else {
+		p.ids = append(p.ids, record.ID)
+	}
 }
 
 // WriteDisclosure writes one disclosure of records, which r has returned, in ascending order of
@@ -85,8 +98,10 @@ func (r Reader) WriteDisclosure(output io.Writer, records iter.Seq2[SavedRecord,
 		case record.Cursor.Compare(previous) <= 0:
 			return fmt.Errorf("disclose the record with cursor %s after %s: expected ascending order", record.Cursor, previous)
 		}
-		if previous = record.Cursor; latest != nil && latest.completion == record.GetCompletion() {
-			latest.ids = append(latest.ids, record.ID)
+		if previous = record.Cursor; r.isSuperseded(&record) {
+			continue
+		} else if latest != nil && latest.completion == record.GetCompletion() {
+			latest.addRecord(&record)
 			continue
 		}
 		for limit := record.Time.Add(-r.getMaxDelay()); len(queue) > 0 && !queue[0].time.After(limit); queue = queue[1:] {
@@ -95,8 +110,13 @@ func (r Reader) WriteDisclosure(output io.Writer, records iter.Seq2[SavedRecord,
 			}
 		}
 		latest = newPendingMessage(&record)
-		index, _ := slices.BinarySearchFunc(queue, latest, func(a, b *pendingMessage) int { return a.completion.Compare(b.completion) })
-		queue = slices.Insert(queue, index, latest)
+		index, isQueued := slices.BinarySearchFunc(queue, latest, func(a, b *pendingMessage) int { return a.completion.Compare(b.completion) })
+		if isQueued { // Several shares have brought records of one pack.
+			latest = queue[index]
+			latest.addRecord(&record)
+		} else {
+			queue = slices.Insert(queue, index, latest)
+		}
 	}
 	if latest == nil {
 		return ErrNotFound
@@ -109,6 +129,15 @@ func (r Reader) WriteDisclosure(output io.Writer, records iter.Seq2[SavedRecord,
 	return writer.Close()
 }
 
+// isSuperseded reports whether record is a shared copy of one that its author has sent to this member since.
+func (r Reader) isSuperseded(record *SavedRecord) bool {
+	if record.SharedBy == "" {
+		return false
+	}
+	_, newest, err := r.findRecord(record.ID) // buildMessage reports a failure.
+	return err == nil && newest.Details.Shared == nil
+}
+
 func (r Reader) getMaxDelay() (maxDelay time.Duration) {
 	for _, a := range r.archives {
 		maxDelay = max(maxDelay, a.current.Load().holds.MaxDelay)
@@ -119,7 +148,7 @@ func (r Reader) getMaxDelay() (maxDelay time.Duration) {
 func (r Reader) discloseMessage(writer *disclosure.Writer, pending *pendingMessage) error {
 	message, err := r.buildMessage(pending)
 	if err != nil {
-		return fmt.Errorf("disclose record %s of %s: %w", pending.ids[0], pending.time.Format(time.RFC3339), err)
+		return fmt.Errorf("disclose record %s of %s: %w", slices.Concat(pending.ids, pending.sharedIDs)[0], pending.time.Format(time.RFC3339), err)
 	}
 	return writer.WriteMessage(*message)
 }
@@ -134,14 +163,58 @@ func (r Reader) preferDirection(isSent bool) Reader {
 	return r
 }
 
-func (r Reader) buildMessage(pending *pendingMessage) (*disclosure.Message, error) {
-	stored, e, err := r.preferDirection(pending.isSent).findEvidence(pending.ids[0])
+// buildMessage joins the claims about shared records to those that the archive proves itself, and opens the contents.
+func (r Reader) buildMessage(pending *pendingMessage) (message *disclosure.Message, err error) {
+	r = r.preferDirection(pending.isSent)
+	var sharedClaims []disclosure.Claim
+	for _, id := range pending.sharedIDs {
+		source, stored, err := r.findRecord(id)
+		if err != nil || stored.Details.Shared == nil { // The author's copy has just arrived.
+			return nil, cmp.Or(err, errRebuilding)
+		}
+		claim, err := stored.buildSharedClaim()
+		if sharedClaims = append(sharedClaims, claim); err == nil && message == nil {
+			message, err = source.readSharedMessage(stored.Details.Shared)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	if len(pending.ids) > 0 {
+		if message, err = r.buildDirectMessage(pending.ids); err != nil {
+			return nil, err
+		}
+	}
+	message.Records = append(message.Records, sharedClaims...)
+	slices.SortFunc(message.Records, func(a, b disclosure.Claim) int { return cmp.Compare(getPackIndex(a.Pack), getPackIndex(b.Pack)) })
+	return message, r.openContents(message.Records)
+}
+
+func getPackIndex(proof *ledger.PackProof) int { return cmp.Or(proof, new(ledger.PackProof)).Index }
+
+// openContents sets the Content of each complete document. That of a share would reveal other records.
+func (r Reader) openContents(claims []disclosure.Claim) error {
+	for index := range claims {
+		if claims[index].Kind != document.KindDocument {
+			continue
+		}
+		var err error
+		if _, claims[index].Content, err = r.OpenContent(claims[index].ID); err != nil && !errors.Is(err, ErrIncomplete) {
+			return err
+		}
+	}
+	return nil
+}
+
+// buildDirectMessage proves records of one message whose entries the archive has.
+func (r Reader) buildDirectMessage(ids []ledger.Hash) (*disclosure.Message, error) {
+	stored, e, err := r.findEvidence(ids[0])
 	if err != nil {
 		return nil, err
 	}
 	message, entries := &disclosure.Message{Records: []disclosure.Claim{stored.buildClaim()}}, e.entries
 	if stored.IsPacked {
-		message.Records, entries, err = e.provePackedRecords(stored, pending.ids)
+		message.Records, entries, err = e.provePackedRecords(stored, ids)
 		if err != nil {
 			return nil, err
 		}

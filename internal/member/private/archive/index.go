@@ -245,7 +245,7 @@ func (x *index) addItems(log itemLog, start, logSize int64) error {
 			return err
 		}
 		if offset == x.extent.LogSize {
-			if value.Record != nil {
+			if value.Record != nil && !value.Details.IsUnlisted {
 				rows = appendRow(rows, x.extent.RecordCount, value.Record, offset)
 				x.extent.RecordCount++
 			}

@@ -30,12 +30,13 @@ type item struct {
 	Message *storedMessage `cbor:"4,keyasint,omitempty"`
 	Record  *storedRecord  `cbor:"5,keyasint,omitempty"`
 	Alias   *storedAlias   `cbor:"6,keyasint,omitempty"`
-	// Part extends Entry, and names the author of Outline.
+	// Part extends Entry, and names the sender of Outline or Blob.
 	Part          *storedPart          `cbor:"7,keyasint,omitempty"`
 	Run           *storedRun           `cbor:"8,keyasint,omitempty"`
 	Holds         *storedHolds         `cbor:"9,keyasint,omitempty"`
 	PartialCopies *storedPartialCopies `cbor:"10,keyasint,omitempty"`
 	Outline       *seal.Outline        `cbor:"11,keyasint,omitempty"`
+	Blob          *storedBlob          `cbor:"12,keyasint,omitempty"`
 }
 
 // storedEntry is a public or sealed entry with its audit path.
@@ -124,6 +125,11 @@ type recordDetails struct {
 	// PreviousLinks holds the offset of the previous record with each of the link keys, or 0.
 	PreviousLinks [2]int64 `cbor:"6,keyasint,omitzero"`
 	OutlineOffset int64    `cbor:"5,keyasint,omitzero"`
+	// IsUnlisted means that the record has no row in the catalog. IsIncomplete is as in SavedRecord.
+	IsUnlisted   bool `cbor:"7,keyasint,omitzero"`
+	IsIncomplete bool `cbor:"8,keyasint,omitzero"`
+	// Shared is nil unless the record came in another member's share.
+	Shared *sharedOrigin `cbor:"9,keyasint,omitempty"`
 }
 
 // storedAlias is the ID of a repetition, which was not archived again.
@@ -160,6 +166,8 @@ func (i *item) listKeys() (keys []ledger.Hash) {
 	case i.Record != nil:
 		links := i.Record.listLinkKeys()
 		return slices.DeleteFunc(append([]ledger.Hash{i.Record.ID, i.Record.RequestID}, links[:]...), func(key ledger.Hash) bool { return key == ledger.Hash{} })
+	case i.Blob != nil:
+		return []ledger.Hash{i.Blob.Key}
 	case i.Alias != nil:
 		return []ledger.Hash{i.Alias.ID}
 	case i.Run != nil:

@@ -64,11 +64,10 @@ func (t *Transaction) deliverPack(pack completePack, to *delivery) error {
 	partial := storedPartialCopies{IsSelfAddressed: slices.Contains(first.Note.Recipients, first.Author)}
 	for index, record := range opened.Records {
 		stored := storedRecord{
-			ID: record.ID, RequestID: record.RequestID, Author: to.author, Cursor: to.cursor, Round: pack.Round, UnixNanoseconds: pack.UnixNanoseconds,
+			ID: record.ID, RequestID: record.RequestID, Author: to.author, Cursor: to.takeCursor(), Round: pack.Round, UnixNanoseconds: pack.UnixNanoseconds,
 			IsPacked: true, MessageOffset: pack.MessageOffset, Body: record.Body,
 			Details: recordDetails{Fields: record.Fields, FollowsGap: to.followsGap, OutlineOffset: outlineOffset},
 		}
-		to.cursor.PackIndex++
 		if !pack.Completion.hasEntryOf(to.cursor) {
 			stored.Details.Completion = pack.Completion
 		}
@@ -83,7 +82,7 @@ func (t *Transaction) deliverPack(pack completePack, to *delivery) error {
 			partial.RecordKeys = append(partial.RecordKeys, record.RequestID, record.ID)
 			continue
 		}
-		if err := t.appendRecord(&stored); err != nil {
+		if err := t.addPackedRecord(&stored, sender{first.Author, to.author}, to); err != nil {
 			return err
 		}
 		to.followsGap = to.followsGap && t.lastRecordID != record.ID
@@ -92,6 +91,13 @@ func (t *Transaction) deliverPack(pack completePack, to *delivery) error {
 		_, err = t.appendItem(item{PartialCopies: &partial})
 	}
 	return err
+}
+
+// takeCursor returns the cursor of the next record.
+func (d *delivery) takeCursor() Cursor {
+	cursor := d.cursor
+	d.cursor.PackIndex++
+	return cursor
 }
 
 func (t *Transaction) hasItem(key ledger.Hash) (bool, error) {

@@ -154,7 +154,9 @@ func (r Reader) GetReceipt(id ledger.Hash) (*ledger.Receipt, error) {
 	if err != nil {
 		return nil, err
 	}
-	if stored == nil || !stored.IsPacked {
+	if stored != nil && stored.Details.Shared != nil {
+		return nil, ErrShared
+	} else if stored == nil || !stored.IsPacked {
 		return e.buildReceipt(e.selectReceiptEntries(), nil)
 	}
 	pack, err := e.openPack(stored)
@@ -184,9 +186,11 @@ func (r Reader) findEntryEvidence(id ledger.Hash) (e *evidence, err error) {
 
 // ListEntryReceipts returns a receipt for each entry of the record id.
 func (r Reader) ListEntryReceipts(id ledger.Hash) ([]*ledger.Receipt, error) {
-	_, e, err := r.findEvidence(id)
+	stored, e, err := r.findEvidence(id)
 	if err != nil {
 		return nil, err
+	} else if stored.Details.Shared != nil {
+		return nil, ErrShared
 	}
 	receipts := make([]*ledger.Receipt, len(e.entries))
 	for index := range e.entries {

@@ -101,7 +101,7 @@ func (p *purge) markItem(offset int64, value *item) error {
 		value.Message != nil && slices.ContainsFunc(value.Message.EntryOffsets, func(entry int64) bool { return p.isPurged[entry] }),
 		value.Alias != nil && p.isPurged[value.Alias.RecordOffset]:
 		p.isPurged[offset] = true
-	case record != nil && record.Author == p.name:
+	case record != nil && record.getSenderName() == p.name:
 		if p.isPurged[offset] = true; record.hasLink() {
 			p.previousLinks[offset] = record.Details.PreviousLinks
 		}

@@ -23,13 +23,17 @@ type SavedRecord struct {
 	Fields    seal.Fields
 	Body      []byte
 	Cursor    Cursor
-	// Completion is zero unless the record was held. It is then the position of the entry that completed it.
+	// Completion is zero unless the record was held or shared. It is then the position of the entry that completed it.
 	Completion Cursor
 	// Round and Time are those of the block that completed the record.
 	Round uint64
 	Time  time.Time
 	// FollowsGap means that the record was released without an earlier one of its author.
 	FollowsGap bool
+	// SharedBy is empty unless that member has shared the record. EntryIDs and Locations are then those of the share.
+	SharedBy string
+	// IsIncomplete means that a document lacks its content, or that a share has a record that is not proved.
+	IsIncomplete bool
 
 	IsSent, IsPublic, IsPacked, IsAuthorKeyRetired bool
 

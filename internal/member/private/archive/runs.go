@@ -65,7 +65,7 @@ type storedHolds struct {
 	Height uint64
 	// PreviousOffset is that of the item that this one replaces, or 0.
 	PreviousOffset int64
-	// MaxDelay is 0 if no pack was ever held. Otherwise it exceeds the time from any record's own block
+	// MaxDelay is 0 if no record was ever held or shared. Otherwise it exceeds the time from any record's own block
 	// to the block of its cursor.
 	MaxDelay time.Duration
 	// Holds is sorted by FirstHeight.
@@ -195,7 +195,7 @@ func (t *Transaction) listHolds() []Hold {
 
 // appendRuns writes the runs that block has changed, and the holds if they have changed.
 func (t *Transaction) appendRuns(block *ledger.Block) (err error) {
-	if len(t.changedRuns) == 0 {
+	if len(t.changedRuns) == 0 && t.holds.MaxDelay == t.storedMaxDelay {
 		return nil
 	}
 	if err := t.appendHeader(block); err != nil { // A rollback attributes items to the preceding header.

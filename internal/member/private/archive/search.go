@@ -83,7 +83,7 @@ func (s *search) hasExactTimeRange() bool {
 
 func (s *search) locateID() error {
 	stored, err := s.source.findRecord(s.query.ID)
-	if stored != nil {
+	if stored != nil && !stored.Details.IsUnlisted {
 		s.idIndex, err = s.catalog.findFirstRow(0, s.catalog.rowCount, func(row catalogRow) bool { return row.cursor.Compare(stored.Cursor) >= 0 })
 	}
 	return err

@@ -83,11 +83,15 @@ func (c *recordConverter) convertRecord(stored *storedRecord) (SavedRecord, erro
 			c.locations = append(c.locations, store.Location{Height: location.Height, Round: location.Round, Index: location.Index})
 		}
 	}
-	return SavedRecord{
+	record := SavedRecord{
 		ID: stored.ID, RequestID: stored.RequestID, Author: stored.Author, Body: stored.Body,
 		Cursor: stored.Cursor, Round: stored.Round, Time: time.Unix(0, stored.UnixNanoseconds).UTC(),
 		IsSent: c.source.state.IsSent, IsPublic: stored.IsPublic, IsPacked: stored.IsPacked, IsAuthorKeyRetired: stored.IsAuthorKeyRetired,
 		Fields: stored.Details.Fields, Completion: stored.Details.Completion, FollowsGap: stored.Details.FollowsGap,
-		EntryIDs: c.entryIDs, Locations: c.locations,
-	}, nil
+		EntryIDs: c.entryIDs, Locations: c.locations, IsIncomplete: stored.Details.IsIncomplete,
+	}
+	if stored.Details.Shared != nil {
+		record.SharedBy = stored.Details.Shared.By
+	}
+	return record, nil
 }

@@ -41,6 +41,8 @@ type Transaction struct {
 	// UnknownEntryBlock, which the caller also modifies, is the latest scanned block with a public entry
 	// that the outbox lacks. It is empty if that block is dismissed.
 	UnknownEntryBlock Gap
+	// OwnName, which the caller sets, is the member's. An inbox takes none of its own records from a share.
+	OwnName string
 
 	base     *snapshot
 	logSize  int64
@@ -291,7 +293,7 @@ func (t *Transaction) appendRecord(stored *storedRecord) error {
 	}
 	switch {
 	case err != nil:
-	case original.Record == nil:
+	case original.Record == nil || original.Record.Details.Shared != nil: // A sharer must not pre-empt the author's copy.
 		if err = t.chainLinks(stored); err == nil {
 			_, err = t.appendItem(item{Record: stored, Details: stored.Details})
 		}

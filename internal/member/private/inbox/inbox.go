@@ -125,7 +125,7 @@ func openScanner(options Options, isSent bool) (s *Scanner, err error) {
 		s.downtime.storedHeight = tip.Height + inFlightRoundCount
 	}
 	s.ignoreImportedBlocks()
-	archiveOptions := archive.Options{FS: options.FS, Ledger: options.Ledger, IsSent: isSent, IsImporting: s.importer != nil}
+	archiveOptions := archive.Options{FS: options.FS, Ledger: options.Ledger, Genesis: options.Genesis, IsSent: isSent, IsImporting: s.importer != nil}
 	s.Archive, err = archive.Open(archiveOptions)
 	if errors.Is(err, archive.ErrDamaged) {
 		if err := s.replaceCommitFile(archiveOptions); err != nil {

@@ -158,7 +158,7 @@ func (o *Outbox) writeFinishedRequests(writer *frameWriter, s *snapshot) error {
 }
 
 func (r *Request) removePayloads(isArchived bool) {
-	if isArchived {
+	if isArchived || r.IsChunk() {
 		r.Body = nil
 	}
 	if isArchived || r.Kind != KindMigrated { // whose payloads are its only body

@@ -134,6 +134,9 @@ func (u *indexUpdate) addRequest(r locatedRequest) {
 	for _, key := range append(r.listKeys(), computeSequenceKey(r.Sequence)) {
 		u.addEntry(key, cmp.Or(uint64(r.offset), offsetBias))
 	}
+	if r.IsChunk() {
+		return
+	}
 	times := newTimeRange(r.GetTime())
 	for _, recipient := range append([]string{""}, r.Recipients...) {
 		u.addToGroups(tag{recipient: recipient}, r.Sequence, times)

@@ -63,7 +63,7 @@ func (f *Filter) Matches(r *Request) bool {
 func (o *Outbox) listLive(f *Filter) (selected []*liveRequest) {
 	o.mutex.Lock()
 	for _, r := range o.live.requests {
-		if !r.isRemoved && r.kind.IsSubmission() && f.containsSequence(r.sequence) && f.matchesFields(&r.progress, r.recipients, r.submittedAt) {
+		if !r.isRemoved && r.kind.IsSubmission() && !r.isChunk && f.containsSequence(r.sequence) && f.matchesFields(&r.progress, r.recipients, r.submittedAt) {
 			selected = append(selected, r)
 		}
 	}

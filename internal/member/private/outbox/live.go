@@ -16,7 +16,7 @@ type liveRequest struct {
 	recipients        []string
 	progress          Progress
 	kind              Kind
-	isBatch           bool
+	isBatch, isChunk  bool
 	isCancelRequested bool
 	hasTombstone      bool
 	isDirty           bool // listed in liveSet.dirty
@@ -44,7 +44,7 @@ type liveSet struct {
 func (s *liveSet) storeRequest(stored *Request, span extent, term uint32) (replacedSize int64) {
 	r := s.findRequest(stored.Number)
 	if r == nil {
-		r = &liveRequest{number: stored.Number, sequence: stored.Sequence, submittedAt: stored.SubmittedAt, isBatch: stored.IsBatch}
+		r = &liveRequest{number: stored.Number, sequence: stored.Sequence, submittedAt: stored.SubmittedAt, isBatch: stored.IsBatch, isChunk: stored.IsChunk()}
 		s.requests, s.untaken = append(s.requests, r), append(s.untaken, newPending(stored, term))
 	} else {
 		s.countRequest(r, -1)
@@ -65,6 +65,7 @@ func newPending(stored *Request, term uint32) Pending {
 	pending := Pending{
 		Number: stored.Number, Sequence: stored.Sequence, Round: stored.Round, IsBatch: stored.IsBatch, OrderingKey: stored.OrderingKey,
 		BodySize: len(stored.Body), CompressedSize: cmp.Or(stored.CompressedSize, len(stored.Body)), UncheckedTime: stored.GetUncheckedTime(), Term: term,
+		IsChunk: stored.IsChunk(), Transfer: stored.Transfer,
 	}
 	if stored.Kind != KindSealed && stored.Kind != KindMigrated && len(stored.Entries) > 0 {
 		pending.EntryID = stored.Entries[0].ID

@@ -117,6 +117,8 @@ type Submission struct {
 	PredatesFields bool `cbor:"18,keyasint,omitzero"`
 	// CompressedSize, unless 0, estimates the size of Body among the others of its batch. It only guides the packing.
 	CompressedSize int `cbor:"19,keyasint,omitzero"`
+	// Transfer is zero unless the submission belongs to a document.
+	Transfer Transfer `cbor:"20,keyasint,omitzero"`
 	// Body is absent from the history if the archive has it.
 	Body []byte `cbor:"17,keyasint,omitempty"`
 }
@@ -275,7 +277,8 @@ func (r *Request) listKeys() []ledger.Hash {
 type Pending struct {
 	Number, Sequence, Round uint64
 	Kind                    Kind
-	IsBatch                 bool
+	IsBatch, IsChunk        bool
+	Transfer                Transfer
 	IsCancelRequested       bool
 	Recipients              []string
 	OrderingKey             ledger.Hash

@@ -125,7 +125,7 @@ func (d *decider) decideRequest(r *request) (decision, error) {
 		result.finish(outbox.OutcomeCancelled, "", "")
 	case isCancelling:
 		result.finish(outbox.OutcomeCancelled, "", "")
-		if !stored.HasTombstone {
+		if !stored.HasTombstone && !stored.IsChunk() { // No client can repeat a chunk.
 			result.tombstone = d.keys.newTombstoneRequest(stored)
 		}
 	case isRevoked:
@@ -232,6 +232,9 @@ func (s *sender) listDecidable(scan scanState, mayLackNewestSecret bool) (term u
 	q, membership := s.queue, s.view.Membership
 	if !s.recovery.isDone || len(s.unlocated) > 0 || membership == mailbox.MembershipKeyReplaced || membership == mailbox.MembershipUnknown {
 		return s.term, nil
+	}
+	if s.view.AllowsAttempts() {
+		q.stopOrphanedChunks()
 	}
 	if !mayLackNewestSecret || membership == mailbox.MembershipRevoked {
 		for _, r := range q.listRequests(stageMissingKey) {

@@ -37,7 +37,7 @@ type draft struct {
 // single records has at most writeCount entries, unless its first record needs more.
 func (p *planner) formNextPack(level priority, writeCount int) (*pack, error) {
 	for index, first := range p.queue.eligible[level] {
-		if !p.isReleased(first, nil) || !p.knowsRecipients(first) {
+		if first.isAwaitingTransfer() || !p.isReleased(first, nil) || !p.knowsRecipients(first) {
 			continue
 		}
 		d := draft{candidates: []*request{first}, maxEntryCount: writeCount}
@@ -46,9 +46,12 @@ func (p *planner) formNextPack(level priority, writeCount int) (*pack, error) {
 		} else if level == priorityBatch { // An ordering key waits for a block after each pack.
 			d.maxEntryCount = seal.MaxPackEntryCount
 		}
-		if first.isInRuns {
+		switch {
+		case first.transfer != nil: // Each chunk has its own pack, and so does the record.
+			d.recipients = first.selectRecipients(first.getUnpackedMask())
+		case first.isInRuns:
 			d.recipients, d.candidates = p.collectFromLanes(first)
-		} else if first.kind == outbox.KindSealed {
+		case first.kind == outbox.KindSealed:
 			d.recipients = first.selectRecipients(first.getUnpackedMask())
 			d.candidates = p.collectWithRecipients(d.recipients, p.queue.eligible[level][index:])
 		}

@@ -26,6 +26,7 @@ func (s *sender) observeHeaders() {
 		if header == nil {
 			continue
 		}
+		s.transferLimit.observeHeader(header)
 		// The report of an accepted share can follow the block, but not the next one.
 		participation := hold.ParticipationMissed
 		if slices.Contains(s.view.AcceptedRounds, header.Round) || s.GetSavedEntryCount(header.Round) > 0 {

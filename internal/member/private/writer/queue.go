@@ -78,6 +78,7 @@ type queue struct {
 	packs       []*pack // in the order of their creation
 	packEntries map[shortID]entry
 	runs        runTable
+	transfers   map[outbox.Transfer]*transfer
 
 	// revokedNames and isAuthorRevoked are those of the sender's view.
 	revokedNames    map[string]bool
@@ -88,6 +89,7 @@ func newQueue(box *outbox.Outbox, rule *hold.Rule, orderSetting *bool) *queue {
 	return &queue{
 		outbox: box, rule: rule, orderSetting: orderSetting, requests: map[uint64]*request{}, lanes: map[laneID]requestList{},
 		fixedEntries: map[shortID]*request{}, packEntries: map[shortID]entry{}, runs: loadRuns(box.GetCursor().Runs),
+		transfers: map[outbox.Transfer]*transfer{},
 	}
 }
 
@@ -126,7 +128,9 @@ func (q *queue) newRequest(pending *outbox.Pending) *request {
 		savedMask: progress.SavedMask, packedMask: progress.SavedMask,
 		isCancelRequested: pending.IsCancelRequested, isPartlySaved: progress.IsPartlySaved, hasAttempts: progress.Attempts > 0,
 	}
-	if pending.IsBatch {
+	if pending.Transfer != (outbox.Transfer{}) {
+		q.joinTransfer(r, pending)
+	} else if pending.IsBatch {
 		r.priority = priorityBatch
 	}
 	switch hasKey := pending.OrderingKey != (ledger.Hash{}) && pending.OrderingKey != emptyOrderingKey; {
@@ -136,6 +140,8 @@ func (q *queue) newRequest(pending *outbox.Pending) *request {
 		r.priority, r.orderingKey = priorityTombstone, markerOrderingKey
 	case hasKey:
 		r.orderingKey = truncateHash(pending.OrderingKey)
+	case r.transfer != nil:
+		r.holdQueue = hold.QueueID(r.transfer.ID | 1<<63)
 	case r.kind != outbox.KindSealed || q.orderSetting != nil && *q.orderSetting:
 		r.orderingKey = truncateHash(emptyOrderingKey)
 	case q.orderSetting == nil || pending.IsBatch:
@@ -267,6 +273,7 @@ func (q *queue) setStage(r *request, next stage) {
 		q.undecided = append(q.undecided, r)
 	case stageFinished:
 		q.relinkRequest(r, func() { r.stage = stageFinished })
+		r.leaveTransfer()
 		delete(q.requests, r.number)
 		delete(q.fixedEntries, shortID(r.entryID[:]))
 		if r.hasTokens {

@@ -36,6 +36,8 @@ const (
 	prioritySingle priority = iota
 	priorityTombstone
 	priorityBatch
+	priorityTransfer
+	priorityLongTransfer
 	priorityCount
 )
 
@@ -56,6 +58,8 @@ type request struct {
 	entryID ledger.Hash
 	// packs holds the unfinished packs with a copy of the request.
 	packs []*pack
+	// transfer is nil unless the request belongs to a document.
+	transfer *transfer
 	// These are those of outbox.Pending.
 	bodySize, compressedSize int32
 
@@ -131,7 +135,9 @@ const deferralPerRecipient = 1 << 14
 // compareUrgency is the order in which the planner tries the eligible requests of one priority.
 func compareUrgency(a, b *request) int {
 	getRank := func(r *request) uint64 {
-		if r.priority != priorityBatch {
+		if r.transfer != nil { // A small document does not wait for a large one.
+			return uint64(r.transfer.Size)
+		} else if r.priority != priorityBatch {
 			return r.sequence
 		}
 		return r.sequence + deferralPerRecipient*uint64(bits.OnesCount8(r.packedMask))

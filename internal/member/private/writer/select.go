@@ -1,6 +1,7 @@
 package writer
 
 import (
+	"cmp"
 	"slices"
 
 	"meridian.example/meridian/internal/member/private/hold"
@@ -142,7 +143,9 @@ func (p *planner) selectEntries(writeCount int) ([]entry, error) {
 	}
 	selectPriority(priorityBatch, sharedCount-tombstoneCount)
 	shared := slices.Concat(p.selected[priorityTombstone], p.selected[priorityBatch])
-	return slices.Concat(p.selected[prioritySingle], shared[:min(len(shared), sharedCount)]), err
+	_, listCount := p.rule.DivideWrites(writeCount, singleCount, writeCount)
+	transferred, transferErr := p.selectTransfers(listCount - len(shared))
+	return slices.Concat(p.selected[prioritySingle], shared[:min(len(shared), sharedCount)], transferred), cmp.Or(err, transferErr)
 }
 
 // isHeld reports whether the hold rule releases no further entry of r.

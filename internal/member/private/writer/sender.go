@@ -52,6 +52,7 @@ type sender struct {
 	// pausedHeight is outbox.Cursor.PausedHeight.
 	pausedHeight uint64
 	presence
+	transferLimit transferLimit
 
 	plan     roundPlan
 	inFlight []attempt

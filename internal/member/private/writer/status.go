@@ -36,18 +36,19 @@ type Reason string
 
 // The reasons for waiting, and then those for failing.
 const (
-	ReasonNotActive   Reason = "not_active"
-	ReasonStarting    Reason = "starting"
-	ReasonPaused      Reason = "paused"
-	ReasonScanning    Reason = "scanning"
-	ReasonMissingKey  Reason = "missing_key"
-	ReasonOrderingKey Reason = "ordering_key"
-	ReasonInFlight    Reason = "in_flight"
-	ReasonNextRound   Reason = "next_round"
-	ReasonHeld        Reason = "held"
-	ReasonBacklog     Reason = "backlog"
-	ReasonStoring     Reason = "storing"
-	ReasonCancelling  Reason = "cancelling"
+	ReasonNotActive    Reason = "not_active"
+	ReasonStarting     Reason = "starting"
+	ReasonPaused       Reason = "paused"
+	ReasonScanning     Reason = "scanning"
+	ReasonMissingKey   Reason = "missing_key"
+	ReasonOrderingKey  Reason = "ordering_key"
+	ReasonInFlight     Reason = "in_flight"
+	ReasonNextRound    Reason = "next_round"
+	ReasonHeld         Reason = "held"
+	ReasonBacklog      Reason = "backlog"
+	ReasonStoring      Reason = "storing"
+	ReasonCancelling   Reason = "cancelling"
+	ReasonTransferring Reason = "transferring"
 
 	ReasonRecipientRevoked Reason = "recipient_revoked"
 	ReasonAuthorRevoked    Reason = "author_revoked"
@@ -57,18 +58,19 @@ const (
 )
 
 var waitingDetails = map[Reason]string{
-	ReasonNotActive:   "the operators have yet to admit or activate the member with this node's key",
-	ReasonStarting:    "the node has just started or has missed rounds, and waits for the rounds that another process with its key can have used",
-	ReasonPaused:      "the node has no recent block: rounds are paused, or it is cut off",
-	ReasonScanning:    "the node is checking that the submission is not saved already; for a record, that needs a readable archive of sent records",
-	ReasonMissingKey:  "another node may have saved or cancelled it after a `key rotate` that this node's key file lacks; restart with the member's newest key file, and run `meridian outbox dismiss-loss` if the node started from a checkpoint",
-	ReasonOrderingKey: "an earlier submission with the same ordering key is not saved yet or, without a key, one to the same recipient is not sent yet; an urgent record needs its own Ordering-Key",
-	ReasonInFlight:    "it was sent, and waits for the block of its round",
-	ReasonNextRound:   "it is sent in the next round",
-	ReasonHeld:        "after failed or missed rounds, queued submissions are released gradually",
-	ReasonBacklog:     "other submissions fill this member's writes of the next round",
-	ReasonStoring:     "it is certified, and its block has yet to reach this node's ledger copy",
-	ReasonCancelling:  "its cancellation is stored: it becomes cancelled and is not sent again, unless an earlier attempt turns out to have saved one of its entries",
+	ReasonNotActive:    "the operators have yet to admit or activate the member with this node's key",
+	ReasonStarting:     "the node has just started or has missed rounds, and waits for the rounds that another process with its key can have used",
+	ReasonPaused:       "the node has no recent block: rounds are paused, or it is cut off",
+	ReasonScanning:     "the node is checking that the submission is not saved already; for a record, that needs a readable archive of sent records",
+	ReasonMissingKey:   "another node may have saved or cancelled it after a `key rotate` that this node's key file lacks; restart with the member's newest key file, and run `meridian outbox dismiss-loss` if the node started from a checkpoint",
+	ReasonOrderingKey:  "an earlier submission with the same ordering key is not saved yet or, without a key, one to the same recipient is not sent yet; an urgent record needs its own Ordering-Key",
+	ReasonInFlight:     "it was sent, and waits for the block of its round",
+	ReasonNextRound:    "it is sent in the next round",
+	ReasonHeld:         "after failed or missed rounds, queued submissions are released gradually",
+	ReasonBacklog:      "other submissions fill this member's writes of the next round",
+	ReasonTransferring: "the document's content is sent with the writes that other submissions leave, smallest document first",
+	ReasonStoring:      "it is certified, and its block has yet to reach this node's ledger copy",
+	ReasonCancelling:   "its cancellation is stored: it becomes cancelled and is not sent again, unless an earlier attempt turns out to have saved one of its entries",
 }
 
 // Status describes one submission.
@@ -93,6 +95,8 @@ type Status struct {
 	SubmittedAt time.Time
 	// Time is the ledger time of a certified submission, and otherwise SubmittedAt.
 	Time time.Time
+	// Transfer is nil unless the submission is a pending document.
+	Transfer *TransferProgress
 }
 
 func toTime(unixMilliseconds int64) time.Time {

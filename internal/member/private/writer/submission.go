@@ -35,9 +35,10 @@ var (
 	// from a node that is behind).
 	ErrUnconfirmed = errors.New("the node cannot confirm yet that the submission will never be saved")
 
-	ErrFull     = outbox.ErrFull
-	ErrNotFound = outbox.ErrNotFound
-	ErrClosed   = outbox.ErrClosed
+	ErrFull             = outbox.ErrFull
+	ErrTransferTooLarge = outbox.ErrTransferTooLarge
+	ErrNotFound         = outbox.ErrNotFound
+	ErrClosed           = outbox.ErrClosed
 )
 
 // ItemError is the refusal of one of the arguments of Submit.

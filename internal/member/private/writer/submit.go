@@ -46,6 +46,10 @@ func (in *intake) Submit(inputs []SubmissionInput) ([]Status, error) {
 	if len(submissions) > 1 {
 		estimateCompression(submissions)
 	}
+	return in.queueSubmissions(submissions, now)
+}
+
+func (in *intake) queueSubmissions(submissions []outbox.Submission, now time.Time) ([]Status, error) {
 	in.coverage.horizonMutex.RLock()
 	defer in.coverage.horizonMutex.RUnlock()
 	requests, err := in.storeSubmissions(submissions, now)

@@ -98,6 +98,7 @@ func (t *tracker) buildStatus(stored *outbox.Request) Status {
 			status.Reason = ReasonCancelling
 		} else if stored.Progress.Outcome == outbox.OutcomePending {
 			status.Reason = t.sender.getWaitingReason(stored.Number)
+			t.sender.addTransferProgress(&status, stored)
 		}
 		status.Detail = waitingDetails[status.Reason]
 	}
