@@ -105,11 +105,11 @@ func startPublicHalf(options MemberOptions, pauses *pauseState, open func(member
 	}
 	m := &Member{host: transport.NewShapedHost(), pauses: pauses, disconnected: make(chan struct{})}
 	m.host.DialState = &pauses.dials
-	host, waitAtGate := node.Host(m.host), m.waitForIdleInterval
+	waitAtGate := m.waitForIdleInterval
 	if options.DisableShaping {
-		host, waitAtGate = m.host.Host, nil
+		m.host.IsShapingDisabled, waitAtGate = true, nil
 	}
-	if m.Member, err = open(options.buildOptions(directory, host)); err != nil {
+	if m.Member, err = open(options.buildOptions(directory, m.host)); err != nil {
 		return nil, errors.Join(fmt.Errorf("open data directory %s: %w", options.DataDirectory, err), directory.Close())
 	}
 	warnOfUnboundedCopy(options, m.Store())
@@ -167,17 +167,28 @@ func (m *Member) runPublicHalf(isShaped bool) error {
 	defer close(m.disconnected)
 	defer m.host.Close()
 	defer m.gate.release()
-	var dueTime time.Duration
+	var dueTime, flushedWindowEnd time.Duration
 	return runTicks(m.ctx, nil, func() (time.Duration, error) {
 		m.host.SetReplyDelay(m.GetReplyDelay())
 		delay, err := m.Tick()
 		sendTime := dueTime + flushDelay
 		dueTime = m.host.Now() + delay
-		m.host.Flush(sendTime, m.GetSendWindowEnd()+flushDelay, m.HasSubmitted())
-		if isShaped && m.HasPreparedParts() && delay <= maxGateDuration {
-			m.pauses.sendEnd.Store(int64(dueTime + maxGateDuration))
-			m.gate.acquire()
+		start, end, limit := m.GetSendWindow()
+		isExtended := false
+		if end == flushedWindowEnd || m.HasPreparedParts() {
+			m.host.Flush(sendTime, end+flushDelay, m.HasSubmitted())
 		} else {
+			window := transport.Window{StartTime: start + flushDelay, EndTime: end + flushDelay, LimitTime: limit, ExpectsReply: m.HasSubmitted()}
+			flushedWindowEnd, isExtended = end, m.host.FlushWindow(sendTime, window)
+		}
+		switch {
+		case isShaped && m.HasPreparedParts() && delay <= maxGateDuration:
+			m.pauses.sendEnd.Store(int64(max(dueTime, limit) + maxGateDuration))
+			m.gate.acquire()
+			m.host.PrepareWindow()
+		case isExtended && dueTime <= m.host.Now():
+			// The datagrams have delayed the next Tick beyond its own pause.
+		default:
 			m.pauses.sendEnd.Store(0)
 			m.gate.release()
 		}

@@ -127,6 +127,9 @@ func serve(ctx context.Context, settings *config.ServerSettings, options server.
 		return fmt.Errorf("listen_address: %w", err)
 	}
 	defer listener.Close()
+	if listener.DatagramError != nil {
+		options.Logger.Warn("distant members must use TCP, which is slower", "cause", listener.DatagramError)
+	}
 
 	runContext, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()

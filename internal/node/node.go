@@ -56,6 +56,9 @@ type SendState struct {
 	// SilentDuration is the time since the latest acknowledgment.
 	SilentDuration time.Duration
 	MinRoundTrip   time.Duration
+	// HasParity is true if the frames travel as datagrams with parity, so that a light loss delays none.
+	// The peer's process then acknowledges them, and AcknowledgedBytes is 0.
+	HasParity bool
 }
 
 // SendQueue is optionally implemented by a Connection.

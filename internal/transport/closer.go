@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"io"
 	"net"
 	"sync"
 	"time"
@@ -10,23 +11,31 @@ import (
 // a connection at any time, and an immediate close would show it how fast the process reacts.
 type closeQueue struct {
 	mutex    sync.Mutex
-	sockets  []*net.TCPConn
+	sockets  []io.Closer
 	isClosed bool
 }
 
 // addSocket ends all reads and writes of tcp, and sends nothing.
 func (q *closeQueue) addSocket(tcp *net.TCPConn) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if q.isClosed || tcp.SetDeadline(time.Now()) != nil {
+	if tcp.SetDeadline(time.Now()) != nil {
 		tcp.Close()
 		return
 	}
-	q.sockets = append(q.sockets, tcp)
+	q.addCloser(tcp)
+}
+
+func (q *closeQueue) addCloser(socket io.Closer) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.isClosed {
+		socket.Close()
+		return
+	}
+	q.sockets = append(q.sockets, socket)
 }
 
 // takeSockets empties the queue. If isFinal, later sockets are closed at once.
-func (q *closeQueue) takeSockets(isFinal bool) (sockets []*net.TCPConn) {
+func (q *closeQueue) takeSockets(isFinal bool) (sockets []io.Closer) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	sockets, q.sockets, q.isClosed = q.sockets, nil, q.isClosed || isFinal
@@ -35,8 +44,8 @@ func (q *closeQueue) takeSockets(isFinal bool) (sockets []*net.TCPConn) {
 
 // Close is [Host.Close], and needs no further Flush.
 func (h *ShapedHost) Close() {
-	for _, tcp := range h.closing.takeSockets(true) {
-		tcp.Close()
+	for _, socket := range h.closing.takeSockets(true) {
+		socket.Close()
 	}
 	h.Host.Close()
 }

@@ -43,9 +43,11 @@ type connection struct {
 	budget        *byteBudget
 	input, output reservation
 
-	mutex     sync.Mutex
-	socket    *socket
-	stream    *tls.Conn // nil until the handshake is complete
+	mutex  sync.Mutex
+	socket *socket
+	stream *tls.Conn // nil until the handshake is complete
+	// carrier is nil unless the connection can use datagrams. The reader's goroutine sets it.
+	carrier   *carrier
 	queue     []node.Frame
 	isWriting bool
 	// The totals cover queue and the batch that the writer holds.
@@ -77,10 +79,21 @@ func (c *connection) setBudget(budget *byteBudget) {
 func (c *connection) Send(frames ...node.Frame) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.ctx.Err() != nil {
+	switch {
+	case c.ctx.Err() != nil:
 		releaseFrames(frames)
-		return
+	case c.isDiverted():
+		c.carrier.addFrames(frames)
+	default:
+		c.addFrames(frames)
 	}
+}
+
+// isDiverted requires mutex.
+func (c *connection) isDiverted() bool { return c.carrier != nil && c.carrier.isDiverted }
+
+// addFrames requires mutex.
+func (c *connection) addFrames(frames []node.Frame) {
 	c.queue = append(c.queue, frames...)
 	c.frameCount += len(frames)
 	for _, frame := range frames {
@@ -91,21 +104,31 @@ func (c *connection) Send(frames ...node.Frame) {
 			c.budget.addBytes(&c.output, len(frame.Body))
 		}
 	}
-	switch bodySize := c.maxFrameSize - node.FrameHeaderSize; {
-	case bodySize > MaxFrameSize:
-		c.cancel(fmt.Errorf("%w: outgoing body has %d bytes, limit is %d", ErrFrameRefused, bodySize, MaxFrameSize))
-	case c.frameCount > MaxQueuedFrames || c.byteCount > MaxQueuedBytes+2*c.maxFrameSize:
-		c.cancel(fmt.Errorf("%w: %d frames, %d bytes", ErrSendQueueFull, c.frameCount, c.byteCount))
-	default:
+	if err := checkQueue(c.frameCount, c.byteCount, c.maxFrameSize); err != nil {
+		c.cancel(err)
+	} else {
 		c.startWriter()
 	}
+}
+
+func checkQueue(frameCount, byteCount, maxFrameSize int) error {
+	if bodySize := maxFrameSize - node.FrameHeaderSize; bodySize > MaxFrameSize {
+		return fmt.Errorf("%w: outgoing body has %d bytes, limit is %d", ErrFrameRefused, bodySize, MaxFrameSize)
+	}
+	if frameCount > MaxQueuedFrames || byteCount > MaxQueuedBytes+2*maxFrameSize {
+		return fmt.Errorf("%w: %d frames, %d bytes", ErrSendQueueFull, frameCount, byteCount)
+	}
+	return nil
 }
 
 // GetSendState implements node.SendQueue.
 func (c *connection) GetSendState() (state node.SendState) {
 	c.mutex.Lock()
-	socket, unwrittenBytes := c.socket, c.byteCount
+	socket, unwrittenBytes, isDiverted := c.socket, c.byteCount, c.isDiverted()
 	c.mutex.Unlock()
+	if isDiverted {
+		return c.carrier.side.getSendState()
+	}
 	if socket != nil {
 		state = socket.getSendState()
 	}
@@ -160,7 +183,13 @@ func (c *connection) establish(tcp *net.TCPConn, newStream func(net.Conn, *tls.C
 
 // receiveFrames passes frames to handler until an error occurs.
 func (c *connection) receiveFrames(handler node.Handler) error {
-	reader := &frameReader{source: c.stream, publicSource: c.socket, getLimit: handler.GetFrameLimit, expectBody: func(size int) {
+	getLimit := func(kind node.Kind) int {
+		if kind == kindDiversion && c.carrier != nil {
+			return 0
+		}
+		return handler.GetFrameLimit(kind)
+	}
+	reader := &frameReader{source: c.stream, publicSource: c.socket, getLimit: getLimit, expectBody: func(size int) {
 		c.budget.addBytes(&c.input, size)
 		c.socket.expectBody(size)
 	}}
@@ -169,7 +198,7 @@ func (c *connection) receiveFrames(handler node.Handler) error {
 		c.socket.slot.scheduler = nil
 	}
 	defer c.socket.slot.release()
-	for c.ctx.Err() == nil {
+	for polling := c.socket.polling; c.ctx.Err() == nil; {
 		if isScheduled {
 			c.socket.slot.priority = prioritizer.GetPriority()
 		}
@@ -179,14 +208,21 @@ func (c *connection) receiveFrames(handler node.Handler) error {
 		}
 		c.socket.endFrame()
 		c.budget.releaseBytes(&c.input)
+		if kind == kindDiversion && c.carrier != nil && reader.source != c.carrier {
+			if reader, err = c.carrier.divertInput(handler); err != nil {
+				return err
+			}
+			polling = c.carrier.polling
+			continue
+		}
 		if isScheduled && prioritizer.CanBlock(kind) {
 			c.socket.slot.release()
 		}
 		if err := handler.HandleFrame(kind, body); err != nil {
 			return err
 		}
-		if predictor, ok := handler.(node.InputPredictor); ok && c.socket.polling != nil {
-			c.socket.polling.isInputDue = predictor.IsInputDue()
+		if predictor, ok := handler.(node.InputPredictor); ok && polling != nil {
+			polling.isInputDue = predictor.IsInputDue()
 		}
 	}
 	return c.ctx.Err()
@@ -199,6 +235,9 @@ func (c *connection) finish(cause error) error {
 	releaseFrames(c.queue)
 	c.queue = nil
 	c.mutex.Unlock()
+	if c.carrier != nil {
+		c.carrier.finish()
+	}
 	c.writer.Wait()
 	c.budget.releaseBytes(&c.input)
 	c.budget.releaseBytes(&c.output)

@@ -65,7 +65,9 @@ func NewHost() *Host {
 }
 
 // Now returns the monotonic time. All Hosts of a process share one origin.
-func (h *Host) Now() time.Duration { return time.Since(clockOrigin) }
+func (h *Host) Now() time.Duration { return getMonotonicTime() }
+
+func getMonotonicTime() time.Duration { return time.Since(clockOrigin) }
 
 // WallTime returns the calendar time without a monotonic reading.
 func (h *Host) WallTime() time.Time { return time.Now().Round(0) }

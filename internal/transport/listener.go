@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"strings"
@@ -19,16 +20,20 @@ const acceptRetryInterval = 10 * time.Millisecond
 
 // Listener accepts the incoming connections of a server.
 type Listener struct {
-	ctx          context.Context
-	cancel       context.CancelCauseFunc
-	tcp          net.Listener
-	acceptor     node.Acceptor
-	config       *tls.Config
-	certificates certificateCache
-	writers      writerPool
-	registry     *registry
-	budget       byteBudget
-	goroutines   sync.WaitGroup
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	tcp    net.Listener
+	// port is nil if DatagramError is not.
+	port *datagramPort
+	// DatagramError is the reason for which distant members must use TCP, or nil.
+	DatagramError error
+	acceptor      node.Acceptor
+	config        *tls.Config
+	certificates  certificateCache
+	writers       writerPool
+	registry      *registry
+	budget        byteBudget
+	goroutines    sync.WaitGroup
 
 	failedHandshakeCount, failedAcceptCount, versionMismatchCount atomic.Uint64
 	handshakeFailure                                              atomic.Pointer[string]
@@ -49,7 +54,7 @@ type Statistics struct {
 	BufferedBytes int
 }
 
-// Listen binds the TCP address and passes authenticated connections to acceptor
+// Listen binds address for TCP and UDP, and passes authenticated connections to acceptor
 // until Close. The number of connections stays below the descriptor limit.
 func Listen(address string, acceptor node.Acceptor) (*Listener, error) {
 	descriptorLimit, err := getDescriptorLimit()
@@ -73,6 +78,7 @@ func startListener(tcp net.Listener, acceptor node.Acceptor, limits connectionLi
 	l.config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 		return l.certificates.getCertificate(acceptor.GetLocalKey())
 	}
+	l.port, l.DatagramError = openDatagramPort(getAddress(tcp.Addr()), &l.goroutines)
 	l.goroutines.Go(l.acceptConnections)
 	return l
 }
@@ -95,7 +101,7 @@ func (l *Listener) GetStatistics() Statistics {
 // Handler or the Acceptor needs.
 func (l *Listener) Close() error {
 	l.cancel(ErrClosed)
-	err := l.tcp.Close()
+	err := errors.Join(l.port.Close(), l.tcp.Close())
 	l.goroutines.Wait()
 	return err
 }
@@ -142,6 +148,7 @@ func (l *Listener) serveConnection(tcp *net.TCPConn, incoming *registration) {
 	}
 	if peer, ok := handler.(node.TrustReporter); !ok || !peer.IsTrusted() {
 		c.setBudget(&l.budget)
+		l.port.addConnection(c)
 	}
 	handler.HandleClose(c.finish(c.receiveFrames(handler)))
 }

@@ -110,3 +110,11 @@ func (s *socket) getSendState() (state node.SendState) {
 	})
 	return state
 }
+
+// getSegmentSize returns the payload of a full TCP segment on the socket's path, or 0.
+func (s *socket) getSegmentSize() (size int) {
+	_ = s.raw.Control(func(descriptor uintptr) {
+		size, _ = unix.GetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_MAXSEG)
+	})
+	return size
+}

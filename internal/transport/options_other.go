@@ -26,3 +26,7 @@ func (s *socket) getSendState() node.SendState { return node.SendState{IsConnect
 func CheckShaping() error { return nil }
 
 func setWakeUpSize(uintptr, int) error { return nil }
+
+func (*socket) getSegmentSize() int { return 0 }
+
+func hasPeerClosed(int) bool { return true }

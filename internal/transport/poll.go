@@ -104,3 +104,5 @@ func (s *socket) pollOnce() (isDone bool) {
 	s.polling.pollTime = now + s.polling.getDelay(now, s.isInsideFrame || s.records.headerSize > 0)
 	return isDone
 }
+
+func (s *socket) getPollTime() time.Duration { return s.polling.pollTime }

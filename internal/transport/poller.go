@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"time"
 )
 
 // poller polls the waiting sockets of a ShapedHost on one goroutine, which exists only while
@@ -17,14 +18,21 @@ type poller struct {
 	timer *pollTimer
 }
 
+// polledSocket is a TCP or a UDP socket.
+type polledSocket interface {
+	// pollOnce reports whether the reader can continue. Otherwise it sets the result of getPollTime.
+	pollOnce() (isDone bool)
+	getPollTime() time.Duration
+}
+
 // pollWaiter is a blocked reader. The poller owns the reader's fields of socket until it closes done.
 type pollWaiter struct {
-	socket *socket
+	socket polledSocket
 	done   chan struct{}
 }
 
 // waitForInput calls s.pollOnce at each pollTime of s, and returns once that has reported true.
-func (p *poller) waitForInput(s *socket) error {
+func (p *poller) waitForInput(s polledSocket) error {
 	waiter := pollWaiter{s, make(chan struct{})}
 	err := p.addWaiter(waiter)
 	if err == nil {
@@ -55,7 +63,7 @@ func (p *poller) pollDueSockets() (hasWaiters bool) {
 	defer p.mutex.Unlock()
 	now := p.host.Now()
 	p.waiters = slices.DeleteFunc(p.waiters, func(waiter pollWaiter) bool {
-		isDone := waiter.socket.polling.pollTime <= now && waiter.socket.pollOnce()
+		isDone := waiter.socket.getPollTime() <= now && waiter.socket.pollOnce()
 		if isDone {
 			close(waiter.done)
 		}
@@ -72,7 +80,7 @@ func (p *poller) pollDueSockets() (hasWaiters bool) {
 // scheduleNextPoll requires mutex and a waiter.
 func (p *poller) scheduleNextPoll() {
 	first := slices.MinFunc(p.waiters, func(a, b pollWaiter) int {
-		return cmp.Compare(a.socket.polling.pollTime, b.socket.polling.pollTime)
+		return cmp.Compare(a.socket.getPollTime(), b.socket.getPollTime())
 	})
-	p.timer.setDelay(first.socket.polling.pollTime - p.host.Now())
+	p.timer.setDelay(first.socket.getPollTime() - p.host.Now())
 }

@@ -38,14 +38,20 @@ type ShapedHost struct {
 	*Host
 	// DialState may be replaced before the first Dial.
 	*DialState
-	replyDelay  atomic.Int64
-	flushRandom *rand.Rand
-	poller      poller
+	// IsShapingDisabled may be set before the first Dial, by a process with many members. Its TCP
+	// connections are those of a Host, and its flushes do not spin.
+	IsShapingDisabled bool
+	datagramRoundTrip time.Duration
+	replyDelay        atomic.Int64
+	flushRandom       *rand.Rand
+	poller            poller
 
 	pendingMutex sync.Mutex
 	// pending lists the connections whose writer starts at the next Flush.
 	pending []*connection
-	closing closeQueue
+	// carriers is replaced, and never modified.
+	carriers []*memberCarrier
+	closing  closeQueue
 }
 
 // DialState records the dials of a ShapedHost. It holds no pointers, so it can be in shared memory.
@@ -57,12 +63,23 @@ type DialState struct {
 // NewShapedHost returns a ShapedHost without connections.
 func NewShapedHost() *ShapedHost {
 	host := NewHost()
-	return &ShapedHost{Host: host, DialState: new(DialState), flushRandom: newSecureRandom(), poller: poller{host: host}}
+	return &ShapedHost{Host: host, DialState: new(DialState), datagramRoundTrip: defaultDatagramRoundTrip, flushRandom: newSecureRandom(), poller: poller{host: host}}
 }
 
 // Dial implements node.Host.
 func (h *ShapedHost) Dial(endpoint node.Endpoint, handler node.Handler) node.Connection {
 	c := newConnection(h.ctx, &h.writers)
+	connect := func() error {
+		err := h.connect(c, endpoint)
+		if err == nil && endpoint.IsPeriodic {
+			h.openCarrier(c)
+		}
+		return err
+	}
+	if h.IsShapingDisabled {
+		h.startConnection(c, handler, connect)
+		return c
+	}
 	c.shaper, c.isPeriodic = h, endpoint.IsPeriodic
 	pauseEnd, writeSignals := h.Now()+maxDialPause, make(chan struct{})
 	c.waitForHandshakeWrite = func() {
@@ -78,7 +95,7 @@ func (h *ShapedHost) Dial(endpoint node.Endpoint, handler node.Handler) node.Con
 		defer cancel()
 		go h.signalHandshakeWrites(ctx, pauseEnd, writeSignals)
 		time.Sleep(dialLead + drawDuration(newSecureRandom(), dialRange))
-		return h.connect(c, endpoint)
+		return connect()
 	})
 	return c
 }
@@ -134,58 +151,3 @@ func (s *DialState) WaitForDials(clock node.Clock) {
 func (h *ShapedHost) SetReplyDelay(delay time.Duration) { h.replyDelay.Store(int64(max(delay, 0))) }
 
 func (h *ShapedHost) getReplyDelay() time.Duration { return time.Duration(h.replyDelay.Load()) }
-
-func (h *ShapedHost) addPending(c *connection) {
-	h.pendingMutex.Lock()
-	defer h.pendingMutex.Unlock()
-	h.pending = append(h.pending, c)
-}
-
-// Flush encrypts the queued frames of periodic connections and then writes them in
-// random order: the first at the monotonic time sendTime, and the others at random
-// times up to about endTime. expectsReply says whether the peers answer these frames.
-// It then closes the sockets of all connections that have ended.
-// Flush never waits for a peer. Calls must not overlap.
-func (h *ShapedHost) Flush(sendTime, endTime time.Duration, expectsReply bool) {
-	h.pendingMutex.Lock()
-	connections := h.pending
-	h.pending = nil
-	h.pendingMutex.Unlock()
-	ended := h.closing.takeSockets(false)
-
-	var sockets []*socket
-	for _, c := range connections {
-		if c.stageBatch() {
-			sockets = append(sockets, c.socket)
-			defer c.resumeWriter()
-		}
-	}
-	h.flushRandom.Shuffle(len(sockets), func(i, j int) { sockets[i], sockets[j] = sockets[j], sockets[i] })
-	for index, s := range sockets {
-		s.restoreReceiveOptions()
-		if expectsReply {
-			s.polling.expectReply(h.Now() + h.getReplyDelay())
-		}
-		h.waitUntil(sendTime)
-		s.writeAvailable()
-		// After an overdue write the next gap is random too.
-		sendTime = max(sendTime+minWriteGap, h.Now())
-		remainingCount := time.Duration(max(1, len(sockets)-1-index))
-		sendTime += drawDuration(h.flushRandom, max(minWriteGapRange, (endTime-sendTime)/remainingCount))
-	}
-	for _, tcp := range ended {
-		h.waitUntil(sendTime)
-		tcp.Close()
-		sendTime += minWriteGap
-	}
-}
-
-// waitUntil returns at the monotonic time deadline. It spins for the last
-// spinDuration, because the precision of a timer depends on the load.
-func (h *ShapedHost) waitUntil(deadline time.Duration) {
-	for remaining := deadline - h.Now(); remaining > 0; remaining = deadline - h.Now() {
-		if remaining > spinDuration {
-			sleepThread(remaining - spinDuration)
-		}
-	}
-}

@@ -89,8 +89,13 @@ func (c *cluster) newProcess(h *emulator.Host, name, subcommand string, argument
 func (c *cluster) start(ctx context.Context) error {
 	s := c.scenario
 	arguments := []any{
-		"--members", s.memberCount, "--replicas", s.replicaCount, "--write-count", s.getParameters().WriteCount,
+		"--members", s.memberCount, "--replicas", s.replicaCount,
 		"--rate", s.getEntryRate(), "--duration", s.duration, "--drain-timeout", drainTimeout, "--api-members", 0,
+	}
+	if s.load.PeakRate > 0 {
+		arguments = append(arguments, "--peak-rate", s.load.PeakRate, "--member-rate", s.load.MemberRate)
+	} else {
+		arguments = append(arguments, "--write-count", s.getParameters().WriteCount)
 	}
 	for group := range ledger.GroupCount {
 		addresses, err := c.addGroup(group)

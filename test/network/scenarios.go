@@ -5,6 +5,8 @@ package main
 import (
 	"time"
 
+	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/protocol/sizing"
 	"meridian.example/meridian/internal/protocol/submission"
 	"meridian.example/meridian/internal/tools/devnet"
 	"meridian.example/meridian/ledger"
@@ -28,6 +30,8 @@ type topology struct {
 	// isScaled makes the members load each server's link as fullMemberCount members would.
 	isScaled          bool
 	nearPath, farPath emulator.Path
+	// load, unless zero, replaces the roster's size as the source of the parameters.
+	load sizing.Load
 }
 
 // bytesPerMegabit converts Mbit/s to bytes per second.
@@ -48,12 +52,24 @@ var (
 	mediumTopology = topology{memberCount: 300, replicaCount: 3, linkMbitPerSecond: 1000, nearPath: lanPath, farPath: lanPath}
 )
 
+// newFarTopology returns few members with the frames of load, so that only the far ones' path is a limit.
+func newFarTopology(load sizing.Load, farMTU int) topology {
+	t := referenceTopology
+	t.memberCount, t.replicaCount, t.isScaled, t.load, t.farPath.MTU = 30, 3, false, load, farMTU
+	return t
+}
+
+var compactLoad, worldLoad = sizing.Load{PeakRate: fullEntryRate, MemberRate: maxAuthorRate}, sizing.Load{PeakRate: 200, MemberRate: 20}
+
 func (t topology) splitRoster() (near, far devnet.MemberRange) {
 	nearCount := t.memberCount * 2 / 3
 	return devnet.MemberRange{Count: nearCount}, devnet.MemberRange{First: nearCount, Count: t.memberCount - nearCount}
 }
 
 func (t topology) getParameters() ledger.Parameters {
+	if t.load != (sizing.Load{}) {
+		return must.Get(sizing.Derive(t.load, ledger.DefaultParameters()))
+	}
 	return ledger.DefaultParameters().WithRosterSize(t.memberCount)
 }
 
@@ -78,6 +94,9 @@ func (t topology) getEntryRate() float64 {
 	var zipfRate float64
 	for rank := range t.memberCount {
 		zipfRate += maxAuthorRate / float64(rank+1)
+	}
+	if t.load != (sizing.Load{}) {
+		return min(zipfRate*t.load.MemberRate/maxAuthorRate, t.load.PeakRate)
 	}
 	own, full := t.getParameters(), ledger.DefaultParameters()
 	return min(zipfRate*float64(own.WriteCount)/float64(full.WriteCount), fullEntryRate*float64(own.RoundCapacity)/float64(full.RoundCapacity))
@@ -106,6 +125,9 @@ const referenceP99 = 2.5
 
 var scenarios = append([]scenario{
 	{"reference", referenceTopology, time.Minute, nil, map[metric]float64{metricP99: referenceP99, metricNearP99: 2, metricFarP99: 3}},
+	{"far-compact", newFarTopology(compactLoad, 1500), time.Minute, nil, map[metric]float64{metricNearP99: 1.8, metricFarP99: 2}},
+	{"far-world", newFarTopology(worldLoad, 1500), time.Minute, nil, map[metric]float64{metricNearP99: 1.8, metricFarP99: 2}},
+	{"far-world-jumbo", newFarTopology(worldLoad, jumboMTU), time.Minute, nil, map[metric]float64{metricNearP99: 1.8, metricFarP99: 2}},
 	{"aggregators-cut", referenceTopology, 2 * time.Minute, newLongFault(cutOffHosts(selectAggregators)), map[metric]float64{metricP99: 3, metricMaximum: 8}},
 	{"far-members-cut", referenceTopology, 200 * time.Second, newLongFault(cutOffHosts(selectFarHost)), map[metric]float64{metricNearP99: 2.5, metricDrain: 120}},
 	{"lan", lanTopology, time.Minute, nil, map[metric]float64{metricP99: 1.5}},

@@ -38,6 +38,8 @@ type submittedRound struct {
 	tardyGroups uint8
 	// wasStalled is true if the member's process sent the late parts too late for an early close.
 	wasStalled, hasLossyPath bool
+	// hasParity is true if all its connections had node.SendState.HasParity.
+	hasParity bool
 }
 
 // trafficTotals counts round frames since the start.

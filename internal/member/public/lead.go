@@ -28,16 +28,25 @@ const (
 type pathEstimate struct {
 	// lead is how long before a round's start the member opens its send window.
 	lead time.Duration
+	// isLong is false with datagrams, whose transfers take no round trips.
 	// hasLoss is true if a recent late part on a long path took a round trip longer than the fastest.
 	isLong, hasLoss bool
 	// hasQueue is true if a recent late part was slow enough to have waited behind its early part.
 	hasQueue bool
 }
 
+// hasParity reports whether the workers that are not nil, and at least one, are reached by datagrams.
+func hasParity(workers [ledger.GroupCount]*workerRecord) bool {
+	return workers != [ledger.GroupCount]*workerRecord{} &&
+		!slices.ContainsFunc(workers[:], func(w *workerRecord) bool { return w != nil && !w.connection.getSendState().HasParity })
+}
+
+// estimatePath uses the submissions with datagrams if one of the latest had them, and otherwise the others.
 func (h *submissionHistory) estimatePath(parameters ledger.Parameters) pathEstimate {
 	delays := make([]time.Duration, 0, leadSampleCount)
+	hasParity := slices.ContainsFunc(h.listLatest(minLeadSampleCount+1), func(sent submittedRound) bool { return sent.hasParity })
 	for _, sent := range h.listLatest(leadSampleCount) {
-		if sent.arrivalDelay > 0 {
+		if sent.arrivalDelay > 0 && sent.hasParity == hasParity {
 			delays = append(delays, sent.arrivalDelay-parameters.SendWindow)
 		}
 	}
@@ -48,7 +57,10 @@ func (h *submissionHistory) estimatePath(parameters ledger.Parameters) pathEstim
 	slices.Sort(delays)
 	usualDelay, isLong := delays[len(delays)-1-len(delays)/leadOutlierInterval], delays[0] >= minLongPathDelay
 	hasQueue := maxDelay >= delays[0]+parameters.ReleaseInterval
-	if isLong && (hasQueue || len(h.submissions) < leadSampleCount) {
+	if hasParity {
+		// A lost datagram delays nothing, so a slow sample is a stall or the start of a connection.
+		usualDelay, isLong = delays[len(delays)-1-min(len(delays)/2, leadSampleCount/leadOutlierInterval)], false
+	} else if isLong && (hasQueue || len(h.submissions) < leadSampleCount) {
 		// Losses are too rare to show in every sample, so only a full and even one shortens the lead.
 		usualDelay = maxLeadFactor * delays[0]
 	}

@@ -146,8 +146,11 @@ func (s *sender) getPauseDuration(configuration *ledger.Configuration, now time.
 // the caller of Tick may call it, and the methods below.
 func (n *Node) HasPreparedParts() bool { return n.sender.sendTime != 0 }
 
-// GetSendWindowEnd returns the monotonic time at which the latest send window ends.
-func (n *Node) GetSendWindowEnd() time.Duration { return n.sender.sendWindowEnd }
+// GetSendWindow returns the monotonic times of the latest send window, and the limit for the packets that a slow path delays.
+func (n *Node) GetSendWindow() (start, end, limit time.Duration) {
+	parameters, end := n.chain.getState().tip.Configuration.Parameters, n.sender.sendWindowEnd
+	return end - parameters.SendWindow, end, end + parameters.RoundDuration/4
+}
 
 // HasSubmitted reports whether the latest Tick sent late parts, which workers answer.
 func (n *Node) HasSubmitted() bool { return n.sender.hasSubmitted }

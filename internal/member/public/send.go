@@ -83,6 +83,7 @@ func (l *links) sendLateParts(r *roundShares, lead time.Duration, wasStalled boo
 	// One worker can make the path look lossy by its reports, but cannot lengthen the round trips to two groups.
 	longPaths := slices.DeleteFunc(slices.Clone(sent.workers[:]), func(w *workerRecord) bool { return w == nil || !w.connection.isLong() })
 	sent.hasLossyPath = path.hasLoss && len(longPaths) > ledger.GroupCount/2
+	sent.hasParity = hasParity(sent.workers)
 	request, needsResend := l.stripes.selectStripes(&l.pool, sent.workers, path, now), l.stripes.hasLostStripes(now)
 	sendPart := func(c *connection, part []byte) {
 		header.Stripe, header.ResendHeight = request.getStripe(c), 0

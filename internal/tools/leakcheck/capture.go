@@ -16,7 +16,7 @@ type packetSource interface {
 	Close() error
 }
 
-// Capture records TCP headers. It sends nothing and keeps no payload.
+// Capture records TCP and UDP headers. It sends nothing and keeps no payload.
 type Capture struct {
 	source packetSource
 	done   chan struct{}

@@ -25,7 +25,7 @@ type packetSocket struct {
 	control [64]byte
 }
 
-// buildFilter accepts outgoing segments to serverPorts and incoming segments from
+// buildFilter accepts outgoing packets to serverPorts and incoming packets from
 // them. On loopback, where each segment passes twice, that selects one copy.
 func buildFilter(serverPorts []uint16) ([]bpf.RawInstruction, error) {
 	program := []bpf.Instruction{
@@ -35,10 +35,11 @@ func buildFilter(serverPorts []uint16) ([]bpf.RawInstruction, error) {
 		bpf.LoadMemShift{Off: 0},
 		bpf.LoadAbsolute{Off: 9, Size: 1},
 		bpf.Jump{Skip: 3},
-		bpf.JumpIf{Val: unix.ETH_P_IPV6, SkipFalse: 3},
+		bpf.JumpIf{Val: unix.ETH_P_IPV6, SkipFalse: 4},
 		bpf.LoadConstant{Dst: bpf.RegX, Val: ipv6HeaderSize},
 		bpf.LoadAbsolute{Off: 6, Size: 1},
-		bpf.JumpIf{Val: protocolTCP, SkipTrue: 1},
+		bpf.JumpIf{Val: protocolTCP, SkipTrue: 2},
+		bpf.JumpIf{Val: protocolUDP, SkipTrue: 1},
 		bpf.RetConstant{Val: 0},
 		// Load the remote port into A.
 		bpf.LoadExtension{Num: bpf.ExtType},

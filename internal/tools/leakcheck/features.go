@@ -187,6 +187,9 @@ func (r *roundState) addUpload(packet Packet, flow *flowState, group uint8, offs
 		r.Sample[WindowUpdates]++
 		r.keepMaximum(WindowUpdateDelay, delay)
 	}
+	if packet.IsUDP {
+		return
+	}
 	r.keepMinimum(MinWindow, float64(packet.Window))
 	r.keepMaximum(MaxWindow, float64(packet.Window))
 	r.keepMaximum(MaxWindowDecrease, float64(previous.Window)-float64(packet.Window))

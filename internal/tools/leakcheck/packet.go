@@ -22,22 +22,28 @@ const (
 )
 
 const (
-	protocolTCP    = 6
-	ipv4HeaderSize = 20
-	ipv6HeaderSize = 40
-	tcpHeaderSize  = 20
+	protocolTCP        = 6
+	protocolUDP        = 17
+	ipv4HeaderSize     = 20
+	ipv6HeaderSize     = 40
+	tcpHeaderSize      = 20
+	udpHeaderSize      = 8
+	fragmentOffsetMask = 1<<13 - 1
 )
 
-// Flow identifies a TCP connection.
-type Flow struct{ Client, Server netip.AddrPort }
+// Flow identifies a TCP connection, or the datagrams between two ports.
+type Flow struct {
+	Client, Server netip.AddrPort
+	IsUDP          bool
+}
 
-// Packet is the header of one TCP segment.
+// Packet is the header of one TCP segment or UDP write. The latter has only Flow, Time, Size and IsUpload.
 type Packet struct {
 	Flow
 	// Time is the kernel's timestamp in Unix nanoseconds.
 	Time                     int64
 	Sequence, Acknowledgment uint32
-	// Size is the length of the TCP payload. Window is not scaled.
+	// Size is the length of the payload. Window is not scaled.
 	Size, Window uint16
 	Flags        uint8
 	// IsUpload is true for a segment from the client.
@@ -47,30 +53,35 @@ type Packet struct {
 // IsDial reports whether p is the client's SYN.
 func (p Packet) IsDial() bool { return p.IsUpload && p.Flags&flagSYN != 0 }
 
-// decodePacket parses the IP and TCP headers at the start of data.
+// decodePacket parses the IP and transport headers at the start of data.
 func decodePacket(data []byte, isUpload bool) (packet Packet, isValid bool) {
-	if len(data) < ipv4HeaderSize+tcpHeaderSize {
+	if len(data) < ipv4HeaderSize+udpHeaderSize {
 		return packet, false
 	}
 	var addresses []byte
+	var protocol byte
 	var headerSize, totalSize int
 	switch version := data[0] >> 4; {
-	case version == 4 && data[9] == protocolTCP:
-		addresses, headerSize, totalSize = data[12:20], int(data[0]&15)*4, int(binary.BigEndian.Uint16(data[2:]))
-	case version == 6 && data[6] == protocolTCP:
-		addresses, headerSize, totalSize = data[8:40], ipv6HeaderSize, ipv6HeaderSize+int(binary.BigEndian.Uint16(data[4:]))
+	case version == 4 && binary.BigEndian.Uint16(data[6:])&fragmentOffsetMask == 0:
+		protocol, addresses, headerSize, totalSize = data[9], data[12:20], int(data[0]&15)*4, int(binary.BigEndian.Uint16(data[2:]))
+	case version == 6 && len(data) >= ipv6HeaderSize:
+		protocol, addresses, headerSize, totalSize = data[6], data[8:40], ipv6HeaderSize, ipv6HeaderSize+int(binary.BigEndian.Uint16(data[4:]))
 	}
-	if headerSize < ipv4HeaderSize || len(data) < headerSize+tcpHeaderSize {
+	isUDP := protocol == protocolUDP && len(data) >= headerSize+udpHeaderSize
+	if headerSize < ipv4HeaderSize || !isUDP && (protocol != protocolTCP || len(data) < headerSize+tcpHeaderSize) {
 		return packet, false
 	}
 	tcp := data[headerSize:]
-	size := totalSize - headerSize - int(tcp[12]>>4)*4
 	source, _ := netip.AddrFromSlice(addresses[:len(addresses)/2])
 	destination, _ := netip.AddrFromSlice(addresses[len(addresses)/2:])
-	flow := Flow{netip.AddrPortFrom(source, binary.BigEndian.Uint16(tcp)), netip.AddrPortFrom(destination, binary.BigEndian.Uint16(tcp[2:]))}
+	flow := Flow{netip.AddrPortFrom(source, binary.BigEndian.Uint16(tcp)), netip.AddrPortFrom(destination, binary.BigEndian.Uint16(tcp[2:])), isUDP}
 	if !isUpload {
-		flow = Flow{flow.Server, flow.Client}
+		flow = Flow{flow.Server, flow.Client, isUDP}
 	}
+	if size := totalSize - headerSize - udpHeaderSize; isUDP {
+		return Packet{Flow: flow, Size: uint16(size), IsUpload: isUpload}, size >= 0
+	}
+	size := totalSize - headerSize - int(tcp[12]>>4)*4
 	return Packet{
 		Flow: flow, Sequence: binary.BigEndian.Uint32(tcp[4:]), Acknowledgment: binary.BigEndian.Uint32(tcp[8:]),
 		Size: uint16(size), Window: binary.BigEndian.Uint16(tcp[14:]), Flags: tcp[13], IsUpload: isUpload,
@@ -86,8 +97,9 @@ type Stream struct {
 
 // AddPacket returns the number of bytes by which packet extends the stream.
 func (s *Stream) AddPacket(packet Packet) int {
-	if packet.Size == 0 {
-		return 0
+	if packet.Size == 0 || packet.IsUDP {
+		s.Size += int(packet.Size)
+		return int(packet.Size)
 	}
 	if s.Size == 0 {
 		s.nextSequence = packet.Sequence

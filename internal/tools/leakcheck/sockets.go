@@ -21,7 +21,7 @@ func convertAddress(ip net.IP, port uint64) netip.AddrPort {
 	return netip.AddrPortFrom(address.Unmap(), uint16(port))
 }
 
-// listSockets returns the TCP sockets by the link target of their descriptors.
+// listSockets returns the TCP and UDP sockets by the link target of their descriptors.
 // The local end is Flow.Client.
 func listSockets(isListeningOnly bool) (map[string]Flow, error) {
 	proc, err := procfs.NewDefaultFS()
@@ -33,7 +33,14 @@ func listSockets(isListeningOnly bool) (map[string]Flow, error) {
 	sockets := map[string]Flow{}
 	for _, line := range slices.Concat(lines, ipv6Lines) {
 		if !isListeningOnly || line.St == stateListening {
-			sockets[fmt.Sprintf("socket:[%d]", line.Inode)] = Flow{convertAddress(line.LocalAddr, line.LocalPort), convertAddress(line.RemAddr, line.RemPort)}
+			sockets[fmt.Sprintf("socket:[%d]", line.Inode)] = Flow{convertAddress(line.LocalAddr, line.LocalPort), convertAddress(line.RemAddr, line.RemPort), false}
+		}
+	}
+	udpLines, _ := proc.NetUDP()
+	udp6Lines, _ := proc.NetUDP6()
+	for _, line := range slices.Concat(udpLines, udp6Lines) {
+		if !isListeningOnly {
+			sockets[fmt.Sprintf("socket:[%d]", line.Inode)] = Flow{convertAddress(line.LocalAddr, line.LocalPort), convertAddress(line.RemAddr, line.RemPort), true}
 		}
 	}
 	return sockets, err

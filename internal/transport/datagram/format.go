@@ -5,32 +5,41 @@ import (
 	"crypto/cipher"
 	"crypto/tls"
 	"encoding/binary"
-	"errors"
 	"fmt"
+	"time"
+
+	"meridian.example/meridian/internal/must"
 )
 
 // A datagram is its header and a sealed body. The header is the nonce and the additional data.
 //
 //	header = session ID (8) || sequence number (4)
-//	shard  = kind (1) || message ID (4) || shard index (1) || message size (4) || data (1,408)
-//	report = kind (1) || message ID (4) || answered sequence number (4) || received count (4) || shard set (32)
+//	shard  = kind (1) || block ID (4) || block size (4) || parity count (1) || shard index (1) || data
+//	report = kind (1) || cutoff (8) || last word index (4) || 32 x (word (8) || age (4))
+//	probe  = a report of another kind, padded with zeros to the session's datagram size
 const (
 	headerSize, tagSize = 12, 16
-	shardPrefixSize     = 10
-	reportSize          = 45
-	// Size is the length of every datagram with a shard. It fits an MTU of 1,500 with IPv6.
-	Size = headerSize + shardPrefixSize + shardSize + tagSize
-	// maxSequenceNumber keeps a key within the confidentiality limit of AES-GCM for datagrams
-	// of this size (RFC 9001, appendix B.1.2).
-	maxSequenceNumber = 1 << 28
+	shardPrefixSize     = 11
+	shardOverhead       = headerSize + shardPrefixSize + tagSize
+	// wordCount words of wordLength bits show the latest sequence numbers that have arrived.
+	wordCount, wordLength = 32, 64
+	reportBodySize        = 13 + 12*wordCount
+	// ReportSize is the length of a datagram with a report.
+	ReportSize = headerSize + reportBodySize + tagSize
+	// MinSize is the least datagram size of a session.
+	MinSize = shardOverhead + 1024
+	// MaxSize is the largest.
+	MaxSize = shardOverhead + 16<<10
+	// A key seals at most maxSequenceNumber datagrams and maxSealedSize bytes, which is within
+	// the confidentiality limit of AES-GCM (RFC 8446, section 5.5).
+	maxSequenceNumber, maxSealedSize = 1 << 31, 1 << 38
 )
 
 // The kinds of a body.
 const (
 	kindShard = iota
-	// kindRequest is a shard that the receiver answers with a report.
-	kindRequest
 	kindReport
+	kindProbe
 )
 
 const (
@@ -40,8 +49,8 @@ const (
 	exporterLabel = "EXPORTER-meridian-datagram-1"
 )
 
-// Secret is a session ID, the client's key and the server's key. Only one session may ever use
-// it, because the sequence numbers of two would repeat nonces.
+// Secret is a session ID, the client's key and the server's key. Only one session on each side
+// may ever use it, because the sequence numbers of two would repeat nonces.
 type Secret [SecretSize]byte
 
 // ExportSecret derives the secret of the session that belongs to an authenticated TLS connection.
@@ -53,79 +62,116 @@ func ExportSecret(state tls.ConnectionState) (Secret, error) {
 	return Secret(material), nil
 }
 
-// getSessionID returns the first bytes of a secret or of a datagram.
-func getSessionID(data []byte) uint64 { return binary.BigEndian.Uint64(data) }
+// GetSessionID returns the ID at the start of a secret or a datagram, or 0 if data is too short.
+func GetSessionID(data []byte) uint64 {
+	if len(data) < headerSize {
+		return 0
+	}
+	return binary.BigEndian.Uint64(data)
+}
 
 func (s *Secret) newCipher(isClientKey bool) cipher.AEAD {
 	key := s[SecretSize-keySize:]
 	if isClientKey {
 		key = s[8:][:keySize]
 	}
-	block, blockErr := aes.NewCipher(key)
-	aead, err := cipher.NewGCM(block)
-	if err := errors.Join(blockErr, err); err != nil {
-		panic(fmt.Sprintf("create AES-GCM with a key of %d bytes: %v", len(key), err))
-	}
-	return aead
+	return must.Get(cipher.NewGCM(must.Get(aes.NewCipher(key))))
 }
 
-// shard is the body of kindShard and kindRequest.
+// shard is the body of kindShard.
 type shard struct {
-	isRequest   bool
-	messageID   uint32
-	index, size int
-	data        []byte
+	geometry
+	blockID uint32
+	index   int
+	data    []byte
 }
 
 func (s shard) appendBody(buffer []byte) []byte {
-	kind := byte(kindShard)
-	if s.isRequest {
-		kind = kindRequest
-	}
-	buffer = append(binary.BigEndian.AppendUint32(append(buffer, kind), s.messageID), byte(s.index))
-	return append(binary.BigEndian.AppendUint32(buffer, uint32(s.size)), s.data...)
+	buffer = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(append(buffer, kindShard), s.blockID), uint32(s.size))
+	return append(append(buffer, byte(s.parityCount), byte(s.index)), s.data...)
 }
 
-func parseShard(body []byte, maxMessageSize int) (shard, error) {
-	if len(body) != shardPrefixSize+shardSize || body[0] > kindRequest {
-		return shard{}, fmt.Errorf("body of %d bytes is neither a shard nor a report", len(body))
+func parseShard(body []byte) (shard, error) {
+	if len(body) <= shardPrefixSize || body[0] != kindShard {
+		return shard{}, fmt.Errorf("a datagram body of %d bytes is no shard, report or probe", len(body))
 	}
-	size := binary.BigEndian.Uint32(body[6:])
-	if size < 1 || size > uint32(maxMessageSize) {
-		return shard{}, fmt.Errorf("message has %d bytes, expected 1 to %d", size, maxMessageSize)
-	}
-	s := shard{body[0] == kindRequest, binary.BigEndian.Uint32(body[1:]), int(body[5]), int(size), body[shardPrefixSize:]}
-	if dataCount := countDataShards(s.size); s.index >= dataCount+countParityShards(dataCount) {
-		return shard{}, fmt.Errorf("shard index is %d in a message of %d bytes", s.index, s.size)
+	data := body[shardPrefixSize:]
+	s := shard{geometry{int(min(binary.BigEndian.Uint32(body[5:]), maxBlockSize+1)), len(data), int(body[9])}, binary.BigEndian.Uint32(body[1:]), int(body[10]), data}
+	if !s.isValid() || s.index >= s.countShards() {
+		return shard{}, fmt.Errorf("shard %d is invalid in a block of %d bytes with %d parity shards of %d bytes", s.index, s.size, s.parityCount, s.shardSize)
 	}
 	return s, nil
 }
 
-// report answers the request with sequenceNumber. receivedCount counts all datagrams of the
-// session, and present has the shards of the request's message.
+// report lists the datagrams that have arrived until cutoff. Its times are on the receiver's clock.
 type report struct {
-	messageID, sequenceNumber, receivedCount uint32
-	present                                  shardSet
+	cutoff        time.Duration
+	lastWordIndex uint32
+	// words[i%wordCount] covers the sequence numbers from i*wordLength, for the wordCount values of i up to lastWordIndex.
+	words [wordCount]reportWord
 }
 
-func (r report) appendBody(buffer []byte) []byte {
-	buffer = append(buffer, kindReport)
-	for _, field := range [...]uint32{r.messageID, r.sequenceNumber, r.receivedCount} {
-		buffer = binary.BigEndian.AppendUint32(buffer, field)
+type reportWord struct {
+	bits uint64
+	// arrivalTime belongs to the highest bit.
+	arrivalTime time.Duration
+}
+
+// findWord returns nil if r does not cover sequenceNumber.
+func (r *report) findWord(sequenceNumber uint32) *reportWord {
+	if index := sequenceNumber / wordLength; r.lastWordIndex-index < wordCount {
+		return &r.words[index%wordCount]
 	}
-	for _, word := range r.present {
-		buffer = binary.BigEndian.AppendUint64(buffer, word)
+	return nil
+}
+
+// findBits returns the bit of sequenceNumber as the lowest one, and above it the rest of its word.
+func (r *report) findBits(sequenceNumber uint32) uint64 {
+	if word := r.findWord(sequenceNumber); word != nil {
+		return word.bits >> (sequenceNumber % wordLength)
+	}
+	return 0
+}
+
+// addArrival returns false for a repeated sequenceNumber, and for one that is too old to tell.
+func (r *report) addArrival(sequenceNumber uint32, arrivalTime time.Duration) (isNew bool) {
+	index := sequenceNumber / wordLength
+	for r.lastWordIndex = max(r.lastWordIndex, index-min(index, wordCount)); r.lastWordIndex < index; {
+		r.lastWordIndex++
+		r.words[r.lastWordIndex%wordCount] = reportWord{}
+	}
+	word, bits := r.findWord(sequenceNumber), r.findBits(sequenceNumber)
+	if word == nil || bits&1 == 1 {
+		return false
+	}
+	if word.bits |= 1 << (sequenceNumber % wordLength); bits == 0 {
+		word.arrivalTime = arrivalTime
+	}
+	return true
+}
+
+// ageUnit is the resolution of a word's age, the time from its arrivalTime to the cutoff.
+const ageUnit = time.Millisecond
+
+func (r *report) appendBody(buffer []byte, kind byte) []byte {
+	buffer = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(append(buffer, kind), uint64(r.cutoff)), r.lastWordIndex)
+	for _, word := range r.words {
+		age := uint32(max(r.cutoff-word.arrivalTime, 0) / ageUnit)
+		buffer = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(buffer, word.bits), age)
 	}
 	return buffer
 }
 
-func parseReport(body []byte) (r report, isReport bool) {
-	if len(body) != reportSize || body[0] != kindReport {
-		return r, false
+// parseReport returns nil unless body is a report or a probe.
+func parseReport(body []byte) *report {
+	isReport := len(body) == reportBodySize && body[0] == kindReport
+	if size := headerSize + len(body) + tagSize; !isReport && (size < MinSize || size > MaxSize || body[0] != kindProbe) {
+		return nil
 	}
-	r.messageID, r.sequenceNumber, r.receivedCount = binary.BigEndian.Uint32(body[1:]), binary.BigEndian.Uint32(body[5:]), binary.BigEndian.Uint32(body[9:])
-	for index := range r.present {
-		r.present[index] = binary.BigEndian.Uint64(body[13+8*index:])
+	r := &report{cutoff: time.Duration(binary.BigEndian.Uint64(body[1:])), lastWordIndex: binary.BigEndian.Uint32(body[9:])}
+	for index := range r.words {
+		field := body[13+12*index:]
+		r.words[index] = reportWord{binary.BigEndian.Uint64(field), r.cutoff - time.Duration(binary.BigEndian.Uint32(field[8:]))*ageUnit}
 	}
-	return r, true
+	return r
 }

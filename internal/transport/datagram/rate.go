@@ -1,90 +1,91 @@
 package datagram
 
 import (
+	"cmp"
 	"math"
-	"slices"
 	"time"
 )
 
 const (
-	// minRate is about the rate of a TCP connection with the smallest window on a long path.
-	minRate = 8 * Size
-	// initialRoundTrip applies until the first report.
-	initialRoundTrip = 500 * time.Millisecond
-	// queueDelayThreshold above the least round trip shows a queue at the bottleneck.
-	queueDelayThreshold = 20 * time.Millisecond
-	// A loss above heavyLossFraction, both in a report and over about lossWindowLength datagrams, is not random.
-	heavyLossFraction, lossWindowLength = 0.02, 256
-	// The demand is the mean rate of the messages over about demandWindow, times demandMargin.
+	// The rates are in bytes per second. minRate is about that of a TCP connection with the smallest window on a long path.
+	minRate, initialRate, maxRate = 12e3, 3e6, 12.5e6
+	// queueDelayThreshold above the least transit time shows a queue at the bottleneck.
+	queueDelayThreshold = 15 * time.Millisecond
+	// After a queue, or one of growthDelayThreshold that the error of the send times could hide, the rate does not grow for growthPause. An overflow costs a
+	// round, and only the largest frames of a round show how full the queue is.
+	growthDelayThreshold, growthPause = 5 * time.Millisecond, 2 * time.Second
+	// A loss is not random if it exceeds maxRandomLoss, or maxQueuedLoss behind a queue, both in a
+	// report and over about lossWindowLength datagrams.
+	maxRandomLoss, maxQueuedLoss, lossWindowLength = 0.05, 0.02, 256
+	// The demand is the mean rate of the frames over about demandWindow, times demandMargin.
 	demandWindow, demandMargin = 4 * time.Second, 1.25
-	// decreaseFactor and growthFactor are beta and C of CUBIC (RFC 9438).
-	decreaseFactor, growthFactor = 0.7, 0.4
-	// catchUpFactor is the growth per round trip of a rate that is too low for a free path.
-	catchUpFactor = 1.5
+	// A rate is also too low if frames have been waiting for maxBusyDuration.
+	maxBusyDuration = 2 * time.Second
+	// decreaseFactor is beta of CUBIC (RFC 9438). growthFactor, in bytes per second to the fourth, follows
+	// from its C at a round trip of 250 ms.
+	decreaseFactor, growthFactor = 0.7, 2300
+	// catchUpFactor is the growth per catchUpInterval of a rate that is too low for a free path.
+	catchUpFactor, catchUpInterval = 1.5, 250 * time.Millisecond
 	// catchUpDelay follows heavy loss. Without it, all sessions of an overloaded link would catch up whenever its queue is empty.
 	catchUpDelay = 3 * time.Second
 	// maxGrowthStep bounds the time for which one report shows a free path.
 	maxGrowthStep = time.Second
-	// minRoundTripLifetime lets the least round trip follow a change of the route.
-	minRoundTripLifetime = time.Minute
-	// maxRequestCount unanswered requests are remembered.
-	maxRequestCount = 32
+	// The least transit time is that of one to two transitPeriods, so it follows the route and the clocks' drift.
+	transitPeriod = 30 * time.Second
+	// minGrowthCount datagrams in one report can show a queue. Fewer are no evidence of a free path.
+	minGrowthCount = 4
 )
 
-// request is a datagram that awaits a report.
-type request struct {
-	sequenceNumber uint32
-	sendTime       time.Time
+// pathSample is what one report shows about the datagrams that no earlier one has decided.
+type pathSample struct {
+	count, lostCount int
+	// needsRepair is true if the loss has exceeded a block's parity.
+	needsRepair bool
+	// sendTime is that of the oldest. queueDelay is the longest, and too long by up to sendTimeError.
+	sendTime, queueDelay, sendTimeError time.Duration
 }
 
-// rateController sends at a fixed rate until the path is congested. Light loss is taken as random,
-// unless the path has a queue: the rate then falls, but not below the demand. Heavy loss lowers it further.
+// rateController raises the rate until the path has a queue. It lowers it at heavy loss, and at a loss
+// behind a queue that parity does not cover.
 type rateController struct {
-	// minRate <= rate <= maxRate, in bytes per second.
-	rate, maxRate                   float64
-	smoothedRoundTrip, minRoundTrip time.Duration
-	minRoundTripTime                time.Time
-	requests                        []request // oldest first
-	// reported holds the counters of the latest report.
-	reported     report
-	lossFraction float64
-	// demand is in bytes per second, as of demandTime.
-	demand     float64
-	demandTime time.Time
+	// minRate <= rate <= maxRate.
+	rate float64
+	// minTransitTimes are those of the period until transitPeriodEnd, and of the previous one.
+	minTransitTimes  [2]time.Duration
+	transitPeriodEnd time.Duration
+	lossFraction     float64
+	// demand is in bytes per second, as of demandTime. The sender can use one of dutyDivisor seconds.
+	demand, dutyDivisor float64
+	demandTime          time.Duration
 	// decreaseTime keeps one congestion event from lowering the rate twice.
-	decreaseTime time.Time
-	// That decrease went from peakRate to reducedRate. The rate has since grown for
-	// growthDuration, up to the report at reportTime.
-	peakRate, reducedRate float64
-	growthDuration        time.Duration
-	reportTime            time.Time
+	decreaseTime time.Duration
+	// That decrease went from peakRate, which is 0 before the first queue, to reducedRate. The rate has
+	// since grown for growthDuration, up to sampleTime.
+	peakRate, reducedRate      float64
+	growthDuration, sampleTime time.Duration
+	// busyTime is the time since which frames have been waiting, or 0.
+	busyTime time.Duration
+	// growthTime is the end of growthPause.
+	growthTime time.Duration
 }
 
-// getTimeout returns the time after which a request counts as unanswered.
-func (c *rateController) getTimeout() time.Duration {
-	if c.smoothedRoundTrip == 0 {
-		return initialRoundTrip
+func (c *rateController) recordDemand(size int, now time.Duration) {
+	c.demand = c.demand*math.Exp(-(now-c.demandTime).Seconds()/demandWindow.Seconds()) + c.dutyDivisor*demandMargin*float64(size)/demandWindow.Seconds()
+	c.demandTime, c.busyTime = now, cmp.Or(c.busyTime, now)
+}
+
+func (c *rateController) measureQueueDelay(transitTime, now time.Duration) time.Duration {
+	if now >= c.transitPeriodEnd+transitPeriod || c.transitPeriodEnd == 0 {
+		c.minTransitTimes[0] = transitTime
 	}
-	return c.smoothedRoundTrip + c.smoothedRoundTrip/4 + queueDelayThreshold
-}
-
-func (c *rateController) recordMessage(size int, now time.Time) {
-	c.demand = c.demand*math.Exp(-now.Sub(c.demandTime).Seconds()/demandWindow.Seconds()) + demandMargin*float64(size)/demandWindow.Seconds()
-	c.demandTime = now
-}
-
-// recordRequest halves the rate if no request has been answered for two timeouts.
-func (c *rateController) recordRequest(sequenceNumber uint32, now time.Time) {
-	if len(c.requests) > 0 && now.Sub(c.requests[0].sendTime) > 2*c.getTimeout() && now.Sub(c.decreaseTime) > c.getTimeout() {
-		c.decreaseRate(0.5, now)
+	if now >= c.transitPeriodEnd {
+		c.minTransitTimes, c.transitPeriodEnd = [2]time.Duration{transitTime, c.minTransitTimes[0]}, now+transitPeriod
 	}
-	if len(c.requests) == maxRequestCount {
-		c.requests = slices.Delete(c.requests, 1, 2) // The oldest shows how long the silence has lasted.
-	}
-	c.requests = append(c.requests, request{sequenceNumber, now})
+	c.minTransitTimes[0] = min(c.minTransitTimes[0], transitTime)
+	return transitTime - min(c.minTransitTimes[0], c.minTransitTimes[1])
 }
 
-func (c *rateController) decreaseRate(factor float64, now time.Time) {
+func (c *rateController) decreaseRate(factor float64, now time.Duration) {
 	c.peakRate, c.reducedRate = c.rate, max(minRate, factor*c.rate)
 	c.rate, c.decreaseTime, c.growthDuration = c.reducedRate, now, 0
 }
@@ -92,46 +93,42 @@ func (c *rateController) decreaseRate(factor float64, now time.Time) {
 // increaseRate follows CUBIC's curve: fast towards peakRate, slow around it, and fast beyond.
 func (c *rateController) increaseRate(step time.Duration) {
 	c.growthDuration += min(step, maxGrowthStep)
-	factor := growthFactor * Size / c.smoothedRoundTrip.Seconds()
-	seconds := c.growthDuration.Seconds() - math.Cbrt((c.peakRate-c.reducedRate)/factor)
-	c.rate = min(max(c.rate, c.peakRate+factor*seconds*seconds*seconds), c.maxRate)
+	seconds := c.growthDuration.Seconds() - math.Cbrt((c.peakRate-c.reducedRate)/growthFactor)
+	c.rate = min(max(c.rate, c.peakRate+growthFactor*seconds*seconds*seconds), maxRate)
 }
 
-// applyReport ignores a report that answers no outstanding request.
-func (c *rateController) applyReport(r report, now time.Time) {
-	index := slices.IndexFunc(c.requests, func(q request) bool { return q.sequenceNumber == r.sequenceNumber })
-	if index < 0 {
+// catchUp raises the rate as slow start does.
+func (c *rateController) catchUp(step time.Duration) {
+	c.rate = min(maxRate, c.rate*math.Pow(catchUpFactor, min(1, float64(step)/float64(catchUpInterval))))
+	if c.peakRate > 0 {
+		c.peakRate, c.reducedRate, c.growthDuration = max(c.peakRate, c.rate), c.rate, 0
+	}
+}
+
+func (c *rateController) applySample(sample pathSample, now time.Duration) {
+	if sample.count == 0 {
 		return
 	}
-	sendTime := c.requests[index].sendTime
-	c.requests = slices.Delete(c.requests, 0, index+1)
-	roundTrip := max(now.Sub(sendTime), time.Microsecond)
-	if c.smoothedRoundTrip == 0 {
-		c.smoothedRoundTrip = roundTrip
+	loss := float64(sample.lostCount) / float64(sample.count)
+	c.lossFraction = loss + (c.lossFraction-loss)*math.Exp(-float64(sample.count)/lossWindowLength)
+	hasQueue, lastingLoss, step := sample.queueDelay > queueDelayThreshold+sample.sendTimeError, min(loss, c.lossFraction), now-c.sampleTime
+	isTooSlow := c.rate < c.demand || c.busyTime != 0 && now-c.busyTime > maxBusyDuration
+	if sample.queueDelay > max(queueDelayThreshold, growthDelayThreshold+sample.sendTimeError) {
+		c.growthTime = now + growthPause
 	}
-	c.smoothedRoundTrip += (roundTrip - c.smoothedRoundTrip) / 4
-	if roundTrip <= c.minRoundTrip || now.Sub(c.minRoundTripTime) > minRoundTripLifetime {
-		c.minRoundTrip, c.minRoundTripTime = roundTrip, now
-	}
-	sentCount := float64(r.sequenceNumber - c.reported.sequenceNumber)
-	loss := min(max(1-(float64(r.receivedCount)-float64(c.reported.receivedCount))/sentCount, 0), 1)
-	c.lossFraction = loss + (c.lossFraction-loss)*math.Exp(-sentCount/lossWindowLength)
-	c.reported = r
-	hasQueue, isLossHeavy := roundTrip > c.minRoundTrip+queueDelayThreshold, min(loss, c.lossFraction) > heavyLossFraction
 	switch {
-	case sendTime.Before(c.decreaseTime):
-	case isLossHeavy && hasQueue:
+	case sample.sendTime < c.decreaseTime:
+	case hasQueue && (sample.needsRepair || lastingLoss > maxQueuedLoss) || lastingLoss > maxRandomLoss:
 		c.decreaseRate(decreaseFactor*max(0.5, 1-loss), now)
-	case isLossHeavy:
-		c.decreaseRate(decreaseFactor, now)
-	case !hasQueue && c.rate < 2*c.demand && (c.lossFraction < heavyLossFraction || now.Sub(c.decreaseTime) > catchUpDelay):
-		// Messages are piling up although the path is free, so the rate grows as in slow start.
-		c.rate = min(c.maxRate, c.rate*math.Pow(catchUpFactor, min(1, float64(now.Sub(c.reportTime))/float64(c.smoothedRoundTrip))))
-		c.peakRate, c.reducedRate, c.growthDuration = max(c.peakRate, c.rate), c.rate, 0
-	case !hasQueue || c.rate < c.demand:
-		c.increaseRate(now.Sub(c.reportTime))
-	case loss > 0:
-		c.decreaseRate(max(decreaseFactor, c.demand/c.rate), now)
+	case sample.count < minGrowthCount && !isTooSlow:
+		return
+	case hasQueue && c.peakRate == 0:
+		c.decreaseRate(1, now)
+	case now < c.growthTime && !isTooSlow:
+	case !hasQueue && (c.peakRate == 0 || isTooSlow && (c.lossFraction < maxQueuedLoss || now-c.decreaseTime > catchUpDelay)):
+		c.catchUp(step)
+	default:
+		c.increaseRate(step)
 	}
-	c.reportTime = now
+	c.sampleTime = now
 }
