@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"math/rand/v2"
 	"net"
@@ -231,5 +232,19 @@ func TestServerIgnoresDatagramsFromAnotherAddress(t *testing.T) {
 		size, err := sockets[1].Read(make([]byte, 1<<16))
 		testutil.RequireSuccess(t, err)
 		testutil.RequireEqual(t, "the size of the answer", size, len(probes[0].Data))
+	}
+}
+
+func TestConnectionEndsWhenDatagramsStopPassing(t *testing.T) {
+	m := dialFarMember(t, false, 0)
+	m.waitForDiversion(t)
+	m.lossPercent.Store(100)
+	waitUntil(t, func() bool {
+		later := m.host.Now() + 2*answerTimeout
+		m.carrier.side.(*memberCarrier).beginWindow(Window{StartTime: later, ExpectsReply: true})
+		return len(m.closed) > 0
+	})
+	if cause := <-m.closed; !errors.Is(cause, errUnanswered) {
+		t.Errorf("the cause is %v, expected %v", cause, errUnanswered)
 	}
 }

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"net/netip"
 	"slices"
 	"sync"
@@ -23,9 +24,13 @@ const (
 	probeDelay = 5 * time.Millisecond
 	// An unanswered probe is repeated with each of the first eagerProbeCount submissions, and then with one of probeInterval.
 	eagerProbeCount, probeInterval = 8, 32
+	// A session ends if it has had no report for maxUnansweredCount submissions and answerTimeout, as TCP would.
+	maxUnansweredCount, answerTimeout = 4, 20 * time.Second
 	// maxStateAge is the age up to which getSendState reads no input. It covers the time from PrepareWindow to the last write.
 	maxStateAge = 50 * time.Millisecond
 )
+
+var errUnanswered = errors.New("the server no longer answers datagrams")
 
 // memberCarrier writes only in FlushWindow, and reads by polling. Its socket is not in Go's network
 // poller, so no datagram wakes the process.
@@ -41,8 +46,9 @@ type memberCarrier struct {
 	// The session has all datagrams that arrived until readTime, and the latest at arrivalTime.
 	readTime, arrivalTime atomic.Int64
 
-	// submissionCount belongs to the caller of FlushWindow.
-	submissionCount int
+	// The caller of FlushWindow owns these fields. answeredCount is submissionCount at the first cutoff after answerTime.
+	submissionCount, answeredCount int
+	answerTime                     time.Duration
 }
 
 // openCarrier probes the path of owner if it is long. Without an answer, owner stays on TCP. The choice
@@ -139,7 +145,12 @@ func (c *memberCarrier) beginWindow(window Window) {
 	isConfirmed := false
 	c.useSession(func(s *datagram.Session) error {
 		err := s.ApplyArrivals(window.getCutoff(), window.getPhaseEnd()-window.StartTime)
-		isConfirmed = s.IsConfirmed()
+		if isConfirmed = s.IsConfirmed(); s.GetReportTime() != c.answerTime {
+			c.answerTime, c.answeredCount = s.GetReportTime(), c.submissionCount
+		}
+		if isConfirmed && c.submissionCount > c.answeredCount+maxUnansweredCount && window.getCutoff() > c.answerTime+answerTimeout {
+			return errUnanswered
+		}
 		return err
 	})
 	if isConfirmed {

@@ -273,7 +273,7 @@ func (c *serverCarrier) notifyFrames() { sendSignal(c.frameSignals) }
 
 // getSendState has no acknowledgments, because a member reports only when it sends.
 func (c *serverCarrier) getSendState() node.SendState {
-	return node.SendState{IsConnected: true, HasParity: true}
+	return node.SendState{IsConnected: true, HasParity: true, MinRoundTrip: c.connection.socket.getSendState().MinRoundTrip}
 }
 
 func (c *serverCarrier) releaseSocket() {

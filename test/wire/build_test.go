@@ -11,13 +11,17 @@ const (
 	sourceAddressVariable = "WIRE_SOURCE_ADDRESS"
 	plantedDelayVariable  = "WIRE_PLANTED_DELAY"
 	sendLeadVariable      = "WIRE_SEND_LEAD"
+	datagramVariable      = "WIRE_DATAGRAMS"
 	sendPhaseVariable     = "WIRE_SEND_PHASE"
 )
 
 var wireEdits = []testutil.Edit{
 	// Each member dials from its own loopback address, as it would from its own host.
 	testutil.ReplaceSource("internal/transport/host.go", "tcp, err := dialer.DialContext(", "dialer.LocalAddr = &net.TCPAddr{IP: sourceAddress}\n$0"),
+	// A member with datagramVariable takes every path for long, and any other takes none.
+	testutil.ReplaceSource("internal/transport/carrier_member.go", "roundTrip < h.datagramRoundTrip", "!usesDatagrams"),
 	testutil.AddSource("internal/transport/injected.go", `package transport; import ("net"; "os")
+		var usesDatagrams = os.Getenv("`+datagramVariable+`") != ""
 		var sourceAddress = net.ParseIP(os.Getenv("`+sourceAddressVariable+`"))`),
 
 	// The planted leak delays a late part that carries an attempt. The phase moves the send window.

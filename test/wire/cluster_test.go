@@ -66,6 +66,9 @@ func getSourceAddress(member int) netip.Addr {
 	return netip.AddrFrom4([4]byte{127, 0, 1, byte(member + 1)})
 }
 
+// usesDatagrams selects every second pair, and the unpaired member of checkPlantedDelayShort.
+func usesDatagrams(member int) bool { return member/2%2 == 0 }
+
 func newParameters(sendWindow time.Duration, hasSmallTable bool) ledger.Parameters {
 	parameters := ledger.DefaultParameters().WithRosterSize(8).WithRoundDuration(roundDuration)
 	parameters.SendWindow, parameters.SubmissionDeadline = sendWindow, roundDuration*4/5
@@ -95,6 +98,9 @@ func openTestbed(t *testing.T, executable string, memberCount int, parameters le
 	t.Cleanup(func() { testutil.RequireSuccess(t, b.capture.Close()) })
 	for _, member := range b.Members {
 		member.Environment = []string{sourceAddressVariable + "=" + getSourceAddress(member.Index).String()}
+		if usesDatagrams(member.Index) {
+			member.Environment = append(member.Environment, datagramVariable+"=1")
+		}
 	}
 	return b
 }
@@ -229,7 +235,7 @@ func (b *testbed) collectResults(subjects []*subject, f fault, schedule leakchec
 			memberSchedule := schedule
 			memberSchedule.Start = schedule.Start.Add(b.getSendPhase(s.Member))
 			period := leakcheck.Period{Member: s.Index, Samples: leakcheck.ExtractSamples(packets, b.groups, memberSchedule)}
-			regularCount := b.sizes.countRegularRounds(period.Samples)
+			regularCount := b.sizes.countRegularRounds(period.Samples, usesDatagrams(s.Index))
 			parts, err := b.sizes.checkFrameSizes(packets)
 			if err := errors.Join(err, checkFrameCounts(parts, memberSchedule)); err != nil {
 				b.t.Errorf("%s in scenario %q, active %t: %v", s.Name, r.scenario, s.isActive, err)

@@ -39,12 +39,15 @@ const (
 
 // frameType is a kind of frame with one of its sizes in the TCP stream.
 type frameType struct {
-	kind node.Kind
-	size int
+	kind           node.Kind
+	size, bodySize int
 }
 
+// diversion ends the TCP stream of a connection that uses datagrams.
+var diversion = newFrameType(254, 0)
+
 func newFrameType(kind node.Kind, bodySize int) frameType {
-	return frameType{kind, transport.GetWireSize(node.FrameHeaderSize + bodySize)}
+	return frameType{kind, transport.GetWireSize(node.FrameHeaderSize + bodySize), bodySize}
 }
 
 // sizeChecker follows connections from their dial, across trials. It requires that
@@ -52,6 +55,7 @@ func newFrameType(kind node.Kind, bodySize int) frameType {
 // its TLS handshake. The result does not depend on timing.
 type sizeChecker struct {
 	early, late, welcome, keys, report, summary, keySummary, stripe frameType
+	datagrams                                                       *datagramChecker
 	uploadTypes, downloadTypes                                      []frameType
 	connections                                                     map[leakcheck.Flow]*connectionState
 }
@@ -59,11 +63,18 @@ type sizeChecker struct {
 type connectionState struct {
 	upload, download direction
 	// isEstablished is true from the client's second TLS flight on.
-	isEstablished, hasSubmitted bool
-	welcomeCount                int
+	isEstablished, hasSubmitted, canDivert bool
+	welcomeCount                           int
 	// stripeSurplus counts the stripes in excess of the summaries.
 	stripeSurplus int
 	err           error
+}
+
+func (c *connectionState) addDiversion(types []frameType) []frameType {
+	if c.canDivert {
+		return append(slices.Clip(types), diversion)
+	}
+	return types
 }
 
 type direction struct {
@@ -99,6 +110,7 @@ func newSizeChecker(genesis *ledger.Genesis) *sizeChecker {
 		proof := witness.NewFrame(witness.KindProof, witness.Proof{{Certificate: make(ledger.Certificate, signatureCount)}})
 		s.uploadTypes = append(s.uploadTypes, newFrameType(proof.Kind, len(proof.Body)))
 	}
+	s.datagrams = newDatagramChecker(s.uploadTypes, s.downloadTypes)
 	return s
 }
 
@@ -139,8 +151,12 @@ func (d *direction) addBytes(types, burst []frameType, size int) ([]frameType, e
 // checkFrameSizes checks packets, which continue those of earlier calls, and returns their parts.
 func (s *sizeChecker) checkFrameSizes(packets []leakcheck.Packet) (parts []sentPart, err error) {
 	for _, packet := range packets {
+		if packet.IsUDP {
+			err = errors.Join(err, s.datagrams.checkPacket(packet))
+			continue
+		}
 		if packet.IsDial() {
-			s.connections[packet.Flow] = new(connectionState)
+			s.connections[packet.Flow] = &connectionState{canDivert: usesDatagrams(int(packet.Client.Addr().As4()[3]) - 1)}
 		}
 		c := s.connections[packet.Flow]
 		if c == nil {
@@ -190,7 +206,7 @@ func (s *sizeChecker) checkUpload(c *connectionState, size int) []frameType {
 	if !c.hasSubmitted || size == 0 {
 		return nil
 	}
-	frames, err := c.upload.addBytes(s.uploadTypes, nil, size)
+	frames, err := c.upload.addBytes(c.addDiversion(s.uploadTypes), nil, size)
 	c.err = cmp.Or(c.err, err)
 	return frames
 }
@@ -201,12 +217,12 @@ func (s *sizeChecker) checkDownload(c *connectionState, size int) error {
 	if !c.isEstablished || size == 0 {
 		return nil
 	}
-	frames, err := c.download.addBytes(s.downloadTypes, slices.Repeat([]frameType{s.keySummary, s.stripe}, resendBurstCount), size)
+	frames, err := c.download.addBytes(c.addDiversion(s.downloadTypes), slices.Repeat([]frameType{s.keySummary, s.stripe}, resendBurstCount), size)
 	for _, frame := range frames {
 		switch {
 		case frame == s.welcome:
 			c.welcomeCount++
-		case frame == s.keys && c.welcomeCount > 0:
+		case (frame == s.keys || frame == diversion) && c.welcomeCount > 0:
 		case c.welcomeCount == 0 || !c.hasSubmitted:
 			return fmt.Errorf("a frame of kind %d precedes the welcome or the first submission", frame.kind)
 		case frame == s.stripe:
@@ -244,10 +260,17 @@ func checkFrameCounts(parts []sentPart, schedule leakcheck.Schedule) error {
 }
 
 // countRegularRounds counts the rounds with exactly three late parts, three early parts, three
-// summaries, one stripe, and session keys on no connection or on each.
-func (s *sizeChecker) countRegularRounds(samples []leakcheck.Sample) (count int) {
+// summaries, one stripe, and session keys on no connection or on each. With datagrams it counts those
+// with exactly the parts and reports, because the workers' reports follow their own timers.
+func (s *sizeChecker) countRegularRounds(samples []leakcheck.Sample, usesDatagrams bool) (count int) {
 	const connectionCount = 2 * ledger.GroupCount
 	for _, sample := range samples {
+		if usesDatagrams {
+			if int(sample[leakcheck.UploadBytes]) == s.datagrams.roundUploadSize {
+				count++
+			}
+			continue
+		}
 		surplus := int(sample[leakcheck.DownloadBytes]) - 2*s.summary.size - s.keySummary.size - s.stripe.size
 		if int(sample[leakcheck.UploadBytes]) == ledger.GroupCount*(s.late.size+s.early.size) && (surplus == 0 || surplus == connectionCount*s.keys.size) {
 			count++

@@ -82,6 +82,28 @@ func analyzeResults(t *testing.T, title string, results []result) *leakcheck.Rep
 	return report
 }
 
+func splitByTransport(results []result) map[string][]result {
+	subsets := map[string][]result{"TCP": nil, "datagrams": nil}
+	for _, r := range results {
+		name := "TCP"
+		if usesDatagrams(r.Unit) {
+			name = "datagrams"
+		}
+		subsets[name] = append(subsets[name], r)
+	}
+	return subsets
+}
+
+// listLeakingTransports fits one classifier per transport that has enough pairs.
+func listLeakingTransports(t *testing.T, title string, results []result) (leaking []string) {
+	for name, subset := range splitByTransport(results) {
+		if len(subset) >= leakcheck.MinPairCount && analyzeResults(t, title+" with "+name, subset).HasLeak {
+			leaking = append(leaking, name)
+		}
+	}
+	return leaking
+}
+
 // analyzeScenarios fits one classifier per scenario and lists the scenarios that leak.
 func analyzeScenarios(t *testing.T, results []result) (leaking []string) {
 	scenarios := map[string][]result{}
@@ -101,7 +123,11 @@ func checkCoverage(t *testing.T, results []result) {
 	total, _ := sumResults(results)
 	counts := map[string]int{
 		"collisions": total.collisionCount, "searches": total.searchCount, "catch-up connections": total.catchUpCount,
-		"refused batches": total.refusalCount, "regular active rounds": total.regularCounts[0], "regular idle rounds": total.regularCounts[1],
+		"refused batches": total.refusalCount,
+	}
+	for name, subset := range splitByTransport(results) {
+		total, _ := sumResults(subset)
+		counts["regular active rounds with "+name], counts["regular idle rounds with "+name] = total.regularCounts[0], total.regularCounts[1]
 	}
 	t.Logf("coverage: %v", counts)
 	for name, count := range counts {
@@ -121,7 +147,7 @@ func checkScenariosShort(t *testing.T, executable string) {
 	withoutGap.needsCatchUp = false
 	b.runTrial([]workload{collisionWorkload, withoutGap}, noFault, 2*shortRoundCount)
 	checkCoverage(t, b.results)
-	if analyzeResults(t, "all scenarios", b.results).HasLeak {
+	if analyzeResults(t, "all scenarios", b.results).HasLeak || len(listLeakingTransports(t, "all scenarios", b.results)) > 0 {
 		t.Error("the traffic depends on the members' activity")
 	}
 }
@@ -142,7 +168,7 @@ func checkScenariosLong(t *testing.T, executable string) {
 		}
 		results = append(results, b.results...)
 	})
-	if leaking := analyzeScenarios(t, results); len(leaking) > 0 {
+	if leaking := append(analyzeScenarios(t, results), listLeakingTransports(t, "all scenarios", results)...); len(leaking) > 0 {
 		t.Errorf("scenarios %q leak", leaking)
 	}
 	checkCoverage(t, results)
@@ -186,7 +212,7 @@ func checkPlantedDelayLong(t *testing.T, executable string) {
 // to average out. It adds trials until it detects the delay, so noise costs only time.
 func checkPlantedDelayShort(t *testing.T, executable string) {
 	const maxTrialCount = 200
-	b := openTestbed(t, executable, 11, newParameters(0, true))
+	b := openTestbed(t, executable, 13, newParameters(0, true))
 	plantDelay(b.Members, time.Millisecond)
 	// Members that send at the same instant on two cores would delay each other.
 	b.phaseStep = 6 * time.Millisecond
@@ -201,9 +227,9 @@ func checkPlantedDelayShort(t *testing.T, executable string) {
 	var command sync.WaitGroup
 	defer command.Wait()
 	command.Go(func() { requireCommandDetectsLeak(t, executable, unpaired[0]) })
-	for len(b.results) < leakcheck.MinPairCount || !analyzeResults(t, "planted delay", b.results).HasLeak {
+	for len(listLeakingTransports(t, "planted delay", b.results)) < 2 {
 		if b.trialCount == maxTrialCount {
-			t.Fatalf("the planted delay was not detected in %d trials", maxTrialCount)
+			t.Fatalf("the planted delay was not detected with both transports in %d trials", maxTrialCount)
 		}
 		b.runTrial([]workload{steadyWorkload}, noFault, 5)
 	}

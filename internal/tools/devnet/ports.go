@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"runtime"
+	"strings"
 )
 
 const (
@@ -36,7 +38,12 @@ func (r *PortReservation) ReserveAddress() (address string, err error) {
 }
 
 func (r *PortReservation) lockAddress(address string) error {
-	lock, err := net.ListenPacket("udp", address)
+	lockAddress := address
+	if runtime.GOOS == "linux" {
+		// A server receives datagrams at address. Other systems lack both that and a second loopback address.
+		lockAddress = strings.Replace(address, "127.0.0.1:", "127.0.0.2:", 1)
+	}
+	lock, err := net.ListenPacket("udp", lockAddress)
 	if err != nil {
 		return err
 	}

@@ -15,11 +15,17 @@ import (
 
 func FuzzDecodePacket(f *testing.F) {
 	header, _ := hex.DecodeString("4500003200004000400600007f0001017f000001" + "c0002710000000070000000950180200" + "00000000")
-	flow := Flow{netip.MustParseAddrPort("127.0.1.1:49152"), netip.MustParseAddrPort("127.0.0.1:10000")}
+	flow := Flow{netip.MustParseAddrPort("127.0.1.1:49152"), netip.MustParseAddrPort("127.0.0.1:10000"), false}
 	expected := Packet{Flow: flow, Sequence: 7, Acknowledgment: 9, Size: 10, Window: 512, Flags: 0x18, IsUpload: true}
 	if packet, isValid := decodePacket(header, true); !isValid || packet != expected {
 		f.Fatalf("packet is %+v, expected %+v", packet, expected)
 	}
+	datagram, _ := hex.DecodeString("4500003200004000401100007f0001017f000001" + "c0002710001e0000")
+	flow.IsUDP = true
+	if packet, isValid := decodePacket(datagram, true); !isValid || packet != (Packet{Flow: flow, Size: 22, IsUpload: true}) {
+		f.Fatalf("packet is %+v, expected 22 bytes of %v", packet, flow)
+	}
+	f.Add(datagram)
 	f.Add(header)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		upload, _ := decodePacket(data, true)

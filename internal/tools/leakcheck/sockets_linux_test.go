@@ -24,7 +24,7 @@ func TestFlowTrackerResolvesEachSocketOnce(t *testing.T) {
 		for attempt := 0; attempt < 3 && len(tracker.flows) == 0; attempt++ {
 			testutil.RequireSuccess(t, tracker.refreshFlows())
 		}
-		if expected := (Flow{netip.MustParseAddrPort(connection.LocalAddr().String()), server}); len(tracker.flows) != 1 || !tracker.flows[expected] {
+		if expected := (Flow{netip.MustParseAddrPort(connection.LocalAddr().String()), server, false}); len(tracker.flows) != 1 || !tracker.flows[expected] {
 			t.Fatalf("new flows are %v, expected only %v", tracker.flows, expected)
 		}
 	}

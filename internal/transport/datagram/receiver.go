@@ -133,6 +133,9 @@ func (s *Session) applyArrival(a arrival) {
 	}
 }
 
+// GetReportTime returns the arrival time of the peer's newest report until the latest cutoff.
+func (s *Session) GetReportTime() time.Duration { return s.newestReport.time }
+
 // ApplyArrivals lets the datagrams that have arrived until cutoff affect the output. The caller has passed
 // all of them to Receive. A burst has left up to sendTimeError after the time of its FillBurst.
 func (s *Session) ApplyArrivals(cutoff, sendTimeError time.Duration) error {
