@@ -42,7 +42,7 @@ type Parameters struct {
 	RoundCapacity   int // entries per block
 
 	// PeakRate is the most entries per second that the operators expect from all members together,
-	// or 0 if they have not declared it. See [Configuration.GetReleaseSpan].
+	// or 0 if they have not declared it. It determines how fast members send a backlog.
 	PeakRate int
 
 	// MinDecoyRosterSize has no effect. The hashes of earlier releases cover it.
@@ -59,7 +59,7 @@ func DefaultParameters() Parameters {
 		ReleaseOffset:      100 * time.Millisecond,
 		ReleaseInterval:    50 * time.Millisecond,
 		WriteCount:         DefaultWriteCount,
-	}.WithRosterSize(defaultRosterSize)
+	}.WithRosterSize(6000)
 }
 
 // WithRosterSize returns p with the default table and capacity for memberCount active

@@ -97,7 +97,7 @@ func TestIdleMemberRepeatsNoRoundInWhichItCouldAttempt(t *testing.T) {
 	})
 }
 
-// The member restarts just after an attempt, so it misses no round and the hold rule
+// The member restarts just after an attempt, so it misses no round and the release rule
 // delays no entry. Only the start-up barrier then prevents an attempt in the next round.
 func TestRestartedMemberWaitsForItsUndecidedAttempt(t *testing.T) {
 	runScenario(t, func(s *simulation) []*machine {

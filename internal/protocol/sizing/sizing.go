@@ -1,5 +1,5 @@
 // Package sizing derives a ledger's round and table from the load that its operators declare, and the
-// servers that they need. [ledger.Configuration.GetReleaseSpan] has the margin that a table must leave.
+// servers that they need. Package margin has the room that a table must leave.
 package sizing
 
 import (
@@ -10,6 +10,7 @@ import (
 	"meridian.example/meridian/internal/crypto/cell"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/protocol/capacity"
+	"meridian.example/meridian/internal/protocol/margin"
 	"meridian.example/meridian/ledger"
 )
 
@@ -22,14 +23,14 @@ const (
 
 	// writeHeadroom is W over the busiest member's arrivals per round.
 	writeHeadroom = 1.6
-	// These are release spans in percent of a round. At the target, a backlog drains as fast as it arose.
-	minSpeedupPercent, targetSpeedupPercent = 170, 200
+	// These are values of margin.Margin.Speedup. At the target, a backlog drains as fast as it arose.
+	minSpeedup, targetSpeedup = 1.7, 2
 	// A control byte of the DPF holds eight writes.
 	writeStep, attemptStep = 8, 8
 
 	projectionCount = 3
 	// Peeling loses about 0.01% at 5 attempts in 12 cells, and 3% if garbage fills a quarter of them.
-	minCellsPerAttempt, minCellsPerWrite = 12.0 / 5, 4 * ledger.ColluderCount
+	minCellsPerAttempt, minCellsPerWrite = 12.0 / 5, 4 * margin.ColluderCount
 
 	// Derive shortens a round in steps of 1/roundDivisor.
 	roundDivisor = 4
@@ -69,13 +70,10 @@ func Derive(load Load, base ledger.Parameters) (ledger.Parameters, error) {
 	}
 }
 
-// deriveTable takes the fewest cells with which s reaches minSpeedupPercent, and then the fewest
-// attempts with which it reaches targetSpeedupPercent, as far as those cells hold them.
+// deriveTable takes the fewest cells with which s reaches minSpeedup, and then the fewest
+// attempts with which it reaches targetSpeedup, as far as those cells hold them.
 func deriveTable(p ledger.Parameters, memberRate float64, maxAttemptCount int) (sized ledger.Parameters, fits bool) {
 	p.WriteCount = writeStep * int(math.Ceil(writeHeadroom*memberRate*p.RoundDuration.Seconds()/writeStep))
-	hasMargin := func(speedupPercent time.Duration) bool {
-		return p.CountToleratedColluders(p.RoundDuration*speedupPercent/100) >= ledger.ColluderCount
-	}
 	for attemptCount := attemptStep; p.WriteCount <= ledger.MaxWriteCount && attemptCount <= maxAttemptCount; attemptCount += attemptStep {
 		p.RoundCapacity, p.CellCount = attemptCount*5/4, cell.MinCellCount
 		for float64(p.CellCount) < max(float64(attemptCount)*minCellsPerAttempt/projectionCount, float64(p.WriteCount*minCellsPerWrite)) {
@@ -84,7 +82,8 @@ func deriveTable(p ledger.Parameters, memberRate float64, maxAttemptCount int) (
 		if fits && p.CellCount > sized.CellCount {
 			break
 		}
-		if sized, fits = p, hasMargin(minSpeedupPercent); hasMargin(targetSpeedupPercent) {
+		speedup := margin.Compute(p, 0).Speedup
+		if sized, fits = p, speedup >= minSpeedup; speedup >= targetSpeedup {
 			break
 		}
 	}
@@ -101,7 +100,7 @@ type Summary struct {
 	// PeakRate is 0 if it is not declared. ToleratedColluderCount is then 0 too.
 	PeakRate               int     `json:"peak_rate"`
 	MemberRate             float64 `json:"member_rate"`
-	ReleaseSpanSeconds     float64 `json:"release_span_seconds"`
+	Speedup                float64 `json:"speedup"`
 	ToleratedColluderCount int     `json:"tolerated_colluder_count"`
 	// WorkerCount is the fewest stand-alone workers per group whose links of 1 Gbit/s
 	// stay within capacity.MaxUse after the loss of one server.
@@ -110,10 +109,10 @@ type Summary struct {
 
 // Summarize returns the Summary of c.
 func Summarize(c *ledger.Configuration) Summary {
-	p, span := c.Parameters, c.GetReleaseSpan()
-	s := Summary{PeakRate: p.PeakRate, MemberRate: GetMemberRate(p), ReleaseSpanSeconds: span.Seconds()}
+	p, m := c.Parameters, margin.Compute(c.Parameters, c.CountActiveMembers())
+	s := Summary{PeakRate: p.PeakRate, MemberRate: GetMemberRate(p), Speedup: m.Speedup}
 	if p.PeakRate > 0 {
-		s.MemberRate, s.ToleratedColluderCount = min(s.MemberRate, float64(p.PeakRate)), p.CountToleratedColluders(span)
+		s.MemberRate, s.ToleratedColluderCount = min(s.MemberRate, float64(p.PeakRate)), m.CountToleratedColluders()
 	}
 	serverCount := 1 + int(math.Ceil(capacity.GetNeed(c, float64(c.CountActiveMembers())).LinkRate/(capacity.MaxUse*referenceLinkRate)))
 	for _, group := range c.Groups {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"testing"
-	"time"
 
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/testutil"
@@ -29,7 +28,7 @@ func TestDefaultParametersAreThoseOfTheCompactLoad(t *testing.T) {
 	declared, undeclared := deriveConfiguration(Load{PeakRate: 40, MemberRate: 4.3}, 6000), deriveConfiguration(Load{PeakRate: 40, MemberRate: 4.3}, 6000)
 	undeclared.Parameters.PeakRate = 0
 	testutil.RequireEqual(t, "parameters", undeclared.Parameters, ledger.DefaultParameters())
-	testutil.RequireEqual(t, "release span", undeclared.GetReleaseSpan(), declared.GetReleaseSpan())
+	testutil.RequireEqual(t, "speedup", Summarize(undeclared).Speedup, Summarize(declared).Speedup)
 }
 
 func TestEveryDerivedSizeMeetsItsBounds(t *testing.T) {
@@ -37,12 +36,12 @@ func TestEveryDerivedSizeMeetsItsBounds(t *testing.T) {
 		for memberRate := min(peakRate, 80); memberRate > peakRate/100; memberRate /= 1.3 {
 			load := Load{PeakRate: peakRate, MemberRate: memberRate}
 			c := deriveConfiguration(load, 1000)
-			p, span := c.Parameters, c.GetReleaseSpan()
+			p, summary := c.Parameters, Summarize(c)
 			testutil.RequireSuccess(t, errors.Join(p.Validate(), c.CheckLimits(), p.CheckNewCellCount()))
 			switch {
-			case p.CountToleratedColluders(span) < ledger.ColluderCount || p.CountToleratedColluders(span+p.RoundDuration/20) >= ledger.ColluderCount:
-				t.Fatalf("%+v: %s is not the longest span with which %+v tolerates %d colluders", load, span, p, ledger.ColluderCount)
-			case GetMemberRate(p) < memberRate-0.01 || 10*span < 17*p.RoundDuration:
+			case summary.ToleratedColluderCount < 4:
+				t.Fatalf("%+v: %+v tolerates %d colluders, expected at least 4", load, p, summary.ToleratedColluderCount)
+			case GetMemberRate(p) < memberRate-0.01 || summary.Speedup < 1.7:
 				t.Fatalf("%+v: %+v drains a backlog too slowly", load, p)
 			case 12*p.GetAttemptCount() > 5*p.ProjectionCount*p.GetTableCellCount():
 				t.Fatalf("%+v: %+v has too few cells", load, p)
@@ -65,7 +64,7 @@ func TestInvalidLoadsAreRefused(t *testing.T) {
 }
 
 func TestVectors(t *testing.T) {
-	text := []byte("member_count peak_rate member_rate round_ms attempt_count write_count projection_count cell_count release_span_ms worker_count\n")
+	text := []byte("member_count peak_rate member_rate round_ms attempt_count write_count projection_count cell_count speedup worker_count\n")
 	for _, row := range []struct {
 		memberCount          int
 		peakRate, memberRate float64
@@ -74,7 +73,7 @@ func TestVectors(t *testing.T) {
 		p := c.Parameters
 		testutil.RequireSuccess(t, c.CheckLimits())
 		text = fmt.Appendln(text, row.memberCount, row.peakRate, row.memberRate, p.RoundDuration.Milliseconds(), p.GetAttemptCount(), p.WriteCount,
-			p.ProjectionCount, p.CellCount, float64(c.GetReleaseSpan())/float64(time.Millisecond), len(c.Groups[0].Workers))
+			p.ProjectionCount, p.CellCount, Summarize(c).Speedup, len(c.Groups[0].Workers))
 	}
 	testutil.CheckGoldenFile(t, "testdata/vectors.txt", text)
 }

@@ -3,7 +3,7 @@ package outbox
 import (
 	"reflect"
 
-	"meridian.example/meridian/internal/member/private/hold"
+	"meridian.example/meridian/internal/member/private/release"
 )
 
 // Cursor is the writer's position in the chain. It is stored with the requests, so it is
@@ -11,9 +11,11 @@ import (
 type Cursor struct {
 	_ struct{} `cbor:",toarray"`
 	// Height is such that no attempt of a pending entry is in a block up to it.
-	Height   uint64
-	Hold     hold.State
-	Coverage Coverage
+	Height uint64
+	// LegacyHold is zero except while a commit of an earlier release is decoded.
+	LegacyHold legacyHoldState
+	Coverage   Coverage
+	Release    release.State `cbor:"-"`
 	// While the ledger's tip is at PausedHeight, the outbox knows every attempt that any process
 	// of this member has made outside Coverage's closed gaps. It is 0 if there is no such height.
 	PausedHeight uint64 `cbor:"-"`

@@ -6,6 +6,7 @@ import (
 
 	"meridian.example/meridian/internal/codec"
 	"meridian.example/meridian/internal/member/private/branch"
+	"meridian.example/meridian/internal/member/private/release"
 	"meridian.example/meridian/internal/storage/framing"
 )
 
@@ -14,7 +15,7 @@ import (
 const FormatVersion = 7
 
 // content is the payload of a frame. Exactly one field is set, except that a commit has Attributes,
-// Lineage and Recovery too. The log is a header and a series of transactions, each ended by a commit.
+// Lineage, Recovery and Release too. The log is a header and a series of transactions, each ended by a commit.
 // The history holds only requests.
 type content struct {
 	Header *storedHeader `cbor:"1,keyasint,omitempty"`
@@ -29,6 +30,7 @@ type content struct {
 	Attributes *storedAttributes `cbor:"8,keyasint,omitempty"`
 	Lineage    *storedLineage    `cbor:"9,keyasint,omitempty"`
 	Recovery   *storedRecovery   `cbor:"16,keyasint,omitempty"`
+	Release    *release.State    `cbor:"20,keyasint,omitempty"`
 	legacyContent
 }
 
@@ -58,6 +60,7 @@ func (o *Outbox) newCommit(syncedSize int64, cursor Cursor) content {
 		Attributes: &storedAttributes{IsUpgraded: o.isUpgraded, PausedHeight: cursor.PausedHeight},
 		Lineage:    &storedLineage{Position: o.GetPosition(), ChangeCount: o.counters.ChangeCount},
 		Recovery:   &storedRecovery{RecoveryHeight: cursor.RecoveryHeight, RunHeight: cursor.RunHeight},
+		Release:    &cursor.Release,
 	}
 }
 
@@ -70,6 +73,9 @@ func (o *Outbox) applyCommit(c *content, runs []Run) {
 	}
 	if c.Lineage != nil {
 		o.loadedPosition, o.counters.ChangeCount = c.Lineage.Position, c.Lineage.ChangeCount
+	}
+	if o.cursor.Release, o.cursor.LegacyHold = o.cursor.LegacyHold.convertState(), (legacyHoldState{}); c.Release != nil {
+		o.cursor.Release = *c.Release
 	}
 	if c.Recovery != nil {
 		o.cursor.RecoveryHeight, o.cursor.RunHeight = c.Recovery.RecoveryHeight, c.Recovery.RunHeight
@@ -158,7 +164,7 @@ func (c *content) validate() error {
 		isValid = c.Request.Kind <= KindMarker && len(c.Request.Recipients) <= maxRecipientCount && c.Request.Progress.isValid()
 	case content{Update: c.Update}:
 		isValid = c.Update.Progress.isValid()
-	case content{Commit: c.Commit, Attributes: c.Attributes, Lineage: c.Lineage, Recovery: c.Recovery}:
+	case content{Commit: c.Commit, Attributes: c.Attributes, Lineage: c.Lineage, Recovery: c.Recovery, Release: c.Release}:
 		isValid = c.Commit != nil
 	case content{Cancellation: c.Cancellation}, content{Run: c.Run}:
 		isValid = true

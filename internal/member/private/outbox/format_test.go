@@ -2,7 +2,6 @@ package outbox
 
 import (
 	"errors"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -10,7 +9,7 @@ import (
 
 	"meridian.example/meridian/internal/codec"
 	"meridian.example/meridian/internal/crypto/seal"
-	"meridian.example/meridian/internal/member/private/hold"
+	"meridian.example/meridian/internal/member/private/release"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/storage/framing"
 	"meridian.example/meridian/internal/storage/vfs"
@@ -21,19 +20,9 @@ import (
 
 var sampleCursor = Cursor{
 	Height: 2, RecoveryHeight: 2,
-	Hold:     newHoldState(),
+	// The earlier formats have this as a debt of 18 rounds and an outage of 10.
+	Release:  release.State{CarriedRound: 2},
 	Coverage: Coverage{Gaps: []Gap{{FirstHeight: 1, LastHeight: 2, LastTime: 3, KeyFileID: 4}}, ReleasedHeight: 5, IndexedHeight: 6, IndexedTime: 7, PrunedHorizon: 8, KeyHorizon: 9},
-}
-
-// newHoldState returns a state with a debt and an outage.
-func newHoldState() hold.State {
-	rule := hold.NewRule(rand.New(rand.NewPCG(1, 0)), hold.State{})
-	rule.AddEntries(hold.Arrival{Round: 1, Count: 1})
-	rule.ObserveBlock(&ledger.Header{Height: 2, Round: 20}, hold.ParticipationAccepted, new(ledger.DefaultParameters()))
-	rule.ObserveBlock(&ledger.Header{Height: 3, Round: 30}, hold.ParticipationMissed, new(ledger.DefaultParameters()))
-	state := rule.GetState()
-	state.Reserved[0], state.Outage.RoundCount, state.Outage.CountShift = 1, 5, 1 // as a release stored it under a stride
-	return state
 }
 
 func readFile(t testing.TB, disk *memfs.FS, name string) []byte {

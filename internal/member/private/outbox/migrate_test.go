@@ -34,8 +34,8 @@ func expectMigratedSample(t *testing.T, disk *memfs.FS) {
 		testutil.RequireEqual(t, "key seed", item.Entries[0].KeySeed, item.Fingerprint)
 	}
 	testutil.RequireEqual(t, "payload", string(must.Get(o.ReadRequest(o.TakePending()[0].Number)).Entries[0].Payload), "request 2")
-	if cursor := o.GetCursor(); cursor.Height != 2 || cursor.Hold.Height != 90 || cursor.Hold.Round != 160 {
-		t.Fatalf("the cursor is %+v, expected height 2, and the hold rule at height 90 and round 160", cursor)
+	if cursor := o.GetCursor(); cursor.Height != 2 || cursor.Release.CarriedRound != 160 {
+		t.Fatalf("the cursor is %+v, expected height 2, and the release rule at round 160", cursor)
 	}
 	appendRange(t, o, 7, 8)
 	if sequences := listSequences(t, o, Filter{}, 0, false, 10); !slices.Equal(sequences, []uint64{1, 2, 3, 4}) {

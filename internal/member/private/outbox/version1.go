@@ -80,7 +80,7 @@ func (o *Outbox) decodeVersion1Content(data []byte) (*content, error) {
 		if err := cbor.Unmarshal(old.Commit.Cursor.Pacing, &position); err != nil {
 			return nil, fmt.Errorf("%w: %w", framing.ErrCorrupt, err)
 		}
-		converted.Commit.Cursor.Hold.Height, converted.Commit.Cursor.Hold.Round = position[0], position[1]
+		converted.Commit.Cursor.LegacyHold.Height, converted.Commit.Cursor.LegacyHold.Round = position[0], position[1]
 	}
 	return converted, converted.validate()
 }

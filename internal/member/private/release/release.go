@@ -1,174 +1,260 @@
-// Package release decides when a member may send a queued entry, so that a backlog never fills a
-// table. With joint decoys an overflow is all that a table shows of the count. No node uses this
-// package yet, and none may while members supply decoys; see journal/protocol-4.md.
+// Package release decides when a member may send a queued entry, so that a backlog never fills a table.
+// An overflow is all that a table shows of the number of real entries. docs/outbox.md specifies the rule.
 //
-// The rule works on submission times, and never sees an entry. Each round takes the oldest time
-// that is not yet released, up to a span of s rounds. A round that is lost returns its time. A table
-// thus carries at most s rounds of all members' arrivals, whichever rounds an attacker voids and
-// whichever members it excludes. An idle member runs the rule too, so that its next entry waits
-// behind the backlog of all others.
+// The rule works on submission times, and never sees an entry. Each round takes up to s rounds of the time
+// that is not yet released, and a round that is lost returns its time. A table thus carries at most s rounds
+// of all members' arrivals, whichever rounds an attacker voids and whichever members it excludes.
+//
+// The package performs no I/O and reads no clock.
 package release
 
 import (
+	"cmp"
+	"math"
 	"slices"
-	"time"
+
+	"meridian.example/meridian/internal/protocol/admission"
+	"meridian.example/meridian/internal/protocol/margin"
+	"meridian.example/meridian/ledger"
 )
 
-// maxBacklogRoundCount bounds the backlog that drains at s rounds per round. A longer one drains
-// proportionally faster, so that it delays new entries for no longer. Its tables can overflow.
-const maxBacklogRoundCount = 2160
+const (
+	// maxFIFOBacklog bounds the backlog that new entries wait for while rounds are left out.
+	maxFIFOBacklog = 300 * positionsPerRound
+	// maxIntervalCount bounds the memory of a member that loses rounds faster than it repays them.
+	maxIntervalCount = 512
+	// maxBriefThrottle exceeds the blocks in which the allowance recovers from one damaged table.
+	maxBriefThrottle = 60
+	// maxThrottledCount bounds the effect of a long time with a reduced allowance.
+	maxThrottledCount = 2000
+	// After more than maxShortOutage rounds without a carried one, the backlog drains from both ends.
+	// An entry from the end of the outage then does not wait for all of it.
+	maxShortOutage = 10
+	// These limit the backlog that a round takes beside retries or excess entries, and around any reduced allowance.
+	maxDamagedSpare, maxThrottledSpare = positionsPerRound / 5, positionsPerRound * 3 / 5
+)
 
-// throttleDivisor divides the speed at which a backlog drains during and after throttled rounds.
-const throttleDivisor = 5
+// Participation tells whether a block's round accepted this member's share.
+type Participation uint8
 
-// Limits are those in force in a round.
-type Limits struct {
-	// Span is s rounds, and more than RoundDuration.
-	RoundDuration, Span time.Duration
-	// IsThrottled is set while admission control allows fewer writes than the configuration.
-	IsThrottled bool
+// The values of Participation.
+const (
+	ParticipationUnknown Participation = iota // not yet reported
+	ParticipationAccepted
+	ParticipationMissed
+)
+
+// State is the durable part of a Rule. An older State holds more time, so it need not be synced.
+type State struct {
+	_ struct{} `cbor:",toarray"`
+	// The arrivals of the rounds after CarriedRound may not have been carried.
+	CarriedRound uint64
+	// RosterBacklog is the time that other members may have to release.
+	RosterBacklog Position
 }
 
-// interval is the submission times from start up to, but not including, end.
-type interval struct{ start, end time.Time }
-
-// roundRelease is the time that a round without an outcome has taken.
-type roundRelease struct {
-	round     uint64
-	intervals []interval
+// startedRound is the time that a round without an outcome has taken.
+type startedRound struct {
+	round       uint64
+	taken       intervalSet
+	rosterTaken Position
 }
 
-// Rule is one member's state. All times are ledger time. It is not safe for concurrent use.
+// Rule is one member's state. It is not safe for concurrent use.
 type Rule struct {
-	// held is the time before cutoff that is not released: sorted, and neither empty nor adjacent.
-	// All time from cutoff on is held too.
-	held   []interval
-	cutoff time.Time
-	// inFlight is sorted by round.
-	inFlight []roundRelease
-	// longestBacklog is the most time that has been held since held was last empty.
-	longestBacklog time.Duration
-	// throttledCount counts throttled rounds, less two for each other round.
+	// held is the time up to the end of lastRound that is not released. All later time is held too.
+	held      intervalSet
+	lastRound uint64
+	// started is sorted by round, and startedCount counts the rounds that it has had.
+	started      []startedRound
+	startedCount uint64
+	// hasInheritedEntries means that the previous process has left entries.
+	hasInheritedEntries bool
+	// carriedRound is the latest round that has carried this member's entries.
+	carriedRound uint64
+	// hasLongOutage describes the time since held was last empty.
+	hasLongOutage bool
+
+	// tip is the latest block whose outcome is counted, or only its height and round.
+	tip           ledger.Header
+	configuration *ledger.Configuration
+	margin        margin.Margin
+	roster        rosterBacklog
+	// throttledCount counts blocks with a reduced allowance, less two for each other block.
 	throttledCount int
-	isBehind       bool
 }
 
-// NewRule returns the rule of a process that starts at now. For a first start, cursor and stopTime
-// are now. Otherwise they are the previous process's GetCursor, and the last time at which it can
-// have accepted an entry. The time between stopTime and now has no entries, so it delays none.
-func NewRule(cursor, stopTime, now time.Time) *Rule {
-	r := &Rule{cutoff: now}
-	r.holdInterval(interval{cursor, getEarlier(stopTime, now)})
+// NewRule returns the rule of a process that has verified tip. state is zero or the previous process's
+// GetState, and queued has the positions of the entries that it left. Call SkipTo before the first StartRound.
+func NewRule(state State, queued []Position, tip ledger.Tip) *Rule {
+	r := &Rule{lastRound: tip.Round, hasInheritedEntries: len(queued) > 0, tip: ledger.Header{Height: tip.Height, Round: tip.Round}}
+	if r.hasInheritedEntries {
+		r.lastRound, r.roster.held = cmp.Or(state.CarriedRound, uint64(max(0, slices.Min(queued))/positionsPerRound)), state.RosterBacklog
+	}
+	r.carriedRound, r.roster.lastRound = r.lastRound, tip.Round
+	r.setConfiguration(tip.Configuration)
 	return r
 }
 
-// StartRound releases time for round, in which the member sends attempts. Its entries were
-// submitted before cutoff. round is higher than every round without an outcome.
-func (r *Rule) StartRound(round uint64, cutoff time.Time, limits Limits) {
-	if cutoff.After(r.cutoff) {
-		r.holdInterval(interval{r.cutoff, cutoff})
-		r.cutoff = cutoff
+func (r *Rule) setConfiguration(c *ledger.Configuration) {
+	if c != r.configuration {
+		r.configuration, r.margin = c, margin.Compute(c.Parameters, c.CountActiveMembers())
 	}
-	backlog, span := r.GetBacklog(), limits.Span
-	// Retries, and released entries that exceeded the allowance, take the room of the backlog. Those
-	// of all but the busiest member are sent within half as many rounds as they accumulated in.
-	if limits.IsThrottled {
-		r.throttledCount = min(r.throttledCount+1, maxBacklogRoundCount)
+}
+
+// SkipTo states that this process has accepted no entry for a round before firstRound. Inherited entries
+// wait for the time without a process too, since a power loss can hide when the previous one has ended.
+func (r *Rule) SkipTo(firstRound uint64) {
+	if !r.hasInheritedEntries && firstRound > r.lastRound+1 {
+		r.lastRound, r.carriedRound = firstRound-1, firstRound-1
+	}
+}
+
+// GetState returns the durable state.
+func (r *Rule) GetState() State {
+	oldest := getRoundEnd(r.lastRound)
+	if len(r.held) > 0 {
+		oldest = r.held[0].start
+	}
+	for _, s := range r.started {
+		if len(s.taken) > 0 {
+			oldest = min(oldest, s.taken[0].start)
+		}
+	}
+	return State{CarriedRound: uint64(oldest / positionsPerRound), RosterBacklog: r.roster.held}
+}
+
+// GetHeight returns the height of the latest block whose outcome is counted.
+func (r *Rule) GetHeight() uint64 { return r.tip.Height }
+
+func (r *Rule) isPaced() bool { return admission.IsPaced(r.tip.Gap, r.tip.NamedRounds) }
+
+// getSpan returns the most time that a round may take. It never grows with the backlog: a group that voids
+// rounds could then move the count across K in steps of one entry, and test single members at that point.
+func (r *Rule) getSpan() Position {
+	speedup := r.margin.Speedup
+	if r.isPaced() {
+		speedup = r.margin.PacedSpeedup
+	}
+	spare := Position(math.Round((speedup - 1) * positionsPerRound))
+	// Retries, and released entries that exceeded the allowance, take the room of the backlog. The latter
+	// leave as the allowance nears its maximum, and within half as many rounds as they accumulated in.
+	hasExcess := r.throttledCount > maxBriefThrottle && 2*r.tip.GetRate() > uint32(r.configuration.Parameters.WriteCount)*ledger.RateOne
+	if r.tip.Table == ledger.TableDamaged || hasExcess {
+		spare = min(spare, maxDamagedSpare)
+	} else if r.throttledCount > 0 {
+		spare = min(spare, maxThrottledSpare)
+	}
+	return positionsPerRound + spare
+}
+
+// StartRound releases time for round, in which the member can send attempts. Call it again after each
+// ObserveBlock. It cancels that round and all later ones first, as after a renumbering of the rounds.
+func (r *Rule) StartRound(round uint64) {
+	if round != r.lastRound {
+		r.startedCount++
+	}
+	r.CancelRounds(round)
+	r.held.addIntervals(interval{getRoundEnd(r.lastRound), getRoundEnd(round)})
+	r.held.truncateAt(getRoundEnd(round))
+	r.held.limitIntervalCount(maxIntervalCount)
+	r.roster.advanceTo(round)
+	r.lastRound, r.hasLongOutage = round, r.hasLongOutage || round > r.carriedRound+maxShortOutage
+
+	// While rounds are left out, the table may have no room for a backlog, and only FIFO order bounds the wait.
+	span, taken := r.getSpan(), intervalSet{}
+	switch {
+	case r.isPaced() && r.held.computeLength() <= maxFIFOBacklog:
+	case r.isPaced() || r.hasLongOutage:
+		r.held.takeNewest((span+positionsPerRound)/2, &taken)
+	default:
+		r.held.takeNewest(positionsPerRound, &taken)
+	}
+	r.held.takeOldest(span-taken.computeLength(), &taken)
+	if r.started = append(r.started, startedRound{round, taken, r.roster.takeTime(span)}); len(r.held) == 0 {
+		r.hasLongOutage = false
+	}
+}
+
+// CancelRounds returns the time of the started rounds from firstRound on, in which no attempt was sent.
+func (r *Rule) CancelRounds(firstRound uint64) {
+	for len(r.started) > 0 && r.getLatest().round >= firstRound {
+		r.returnTime(r.getLatest())
+		r.started = r.started[:len(r.started)-1]
+	}
+}
+
+func (r *Rule) getLatest() startedRound {
+	if len(r.started) == 0 {
+		return startedRound{}
+	}
+	return r.started[len(r.started)-1]
+}
+
+func (r *Rule) returnTime(lost startedRound) {
+	r.held.addIntervals(lost.taken...)
+	r.roster.held += lost.rosterTaken
+}
+
+// ObserveBlock counts the outcome of a block, after which c is in force. The started rounds before it are lost.
+// If the outcome depends on an unknown participation, it does not raise GetHeight, and the caller repeats the call later.
+func (r *Rule) ObserveBlock(header *ledger.Header, c *ledger.Configuration, participation Participation) {
+	r.setConfiguration(c)
+	for ; len(r.started) > 0 && r.started[0].round < header.Round; r.started = r.started[1:] {
+		r.returnTime(r.started[0])
+	}
+	isStarted := len(r.started) > 0 && r.started[0].round == header.Round
+	hasTable := header.Table == ledger.TableDecoded || header.Table == ledger.TableShort || header.Table == ledger.TableDamaged && admission.AllowsRetries(c.Parameters, header)
+	if isStarted && hasTable && participation == ParticipationUnknown {
+		return
+	}
+	var ended startedRound
+	if isStarted {
+		ended, r.started = r.started[0], r.started[1:]
+	}
+	if isStarted && hasTable && participation == ParticipationAccepted {
+		r.carriedRound, ended.taken = header.Round, nil
+	}
+	// If a share that could carry no attempt was accepted, the other members may not have sent any either.
+	if r.roster.advanceTo(max(r.roster.lastRound, header.Round)); r.roster.checkParticipation(header) && hasTable {
+		if ended.rosterTaken = 0; isStarted {
+			r.roster.takeTime(Position(header.Height-r.tip.Height-1) * r.getSpan())
+		} else if participation != ParticipationAccepted {
+			r.roster.takeTime(Position(header.Height-r.tip.Height) * r.getSpan())
+		}
+	}
+	if r.returnTime(ended); header.Height == 1 { // the time before the first block is no outage
+		r.held, r.roster.held = r.held[r.held.findIndex(getRoundEnd(header.Round)):], 0
+		r.lastRound, r.carriedRound = max(r.lastRound, header.Round), header.Round
+	}
+	if r.tip = *header; header.GetRate() < uint32(c.Parameters.WriteCount)*ledger.RateOne {
+		r.throttledCount = min(r.throttledCount+1, maxThrottledCount)
 	} else {
 		r.throttledCount = max(r.throttledCount-2, 0)
 	}
-	if r.throttledCount > 0 {
-		span = limits.RoundDuration + (span-limits.RoundDuration)/throttleDivisor
-	}
-	r.longestBacklog, r.isBehind = max(r.longestBacklog, backlog), backlog > limits.RoundDuration
-	if maxBacklog := maxBacklogRoundCount * limits.RoundDuration; r.longestBacklog > maxBacklog {
-		span = time.Duration(float64(span) * float64(r.longestBacklog) / float64(maxBacklog))
-	}
-	released := roundRelease{round: round}
-	for span > 0 && len(r.held) > 0 {
-		oldest := &r.held[0]
-		taken := interval{oldest.start, getEarlier(oldest.end, oldest.start.Add(span))}
-		released.intervals, span = append(released.intervals, taken), span-taken.end.Sub(taken.start)
-		if oldest.start = taken.end; oldest.start.Equal(oldest.end) {
-			r.held = r.held[1:]
-		}
-	}
-	if r.inFlight = append(r.inFlight, released); len(r.held) == 0 {
-		r.longestBacklog = 0
-	}
 }
 
-// EndRound records the outcome of round. isCarried means that its block has the member's share, and
-// a table that is decoded or allows retries. Blocks arrive in order, so every earlier round without
-// an outcome is lost. After a renumbering of the rounds, end the highest round as not carried.
-func (r *Rule) EndRound(round uint64, isCarried bool) {
-	for ; len(r.inFlight) > 0 && r.inFlight[0].round <= round; r.inFlight = r.inFlight[1:] {
-		if ended := r.inFlight[0]; ended.round < round || !isCarried {
-			for _, returned := range ended.intervals {
-				r.holdInterval(returned)
-			}
-		}
-	}
+// IsReleased reports whether an entry with position may be sent in the latest started round.
+func (r *Rule) IsReleased(position Position) bool {
+	// A later position follows a step of the clock or a renumbering. ReleaseOldestFirst replaces it.
+	return !r.held.hasPosition(min(position, getRoundEnd(r.lastRound)-1))
 }
 
-// IsReleased reports whether a single entry with submissionTime may be sent in the latest round.
-func (r *Rule) IsReleased(submissionTime time.Time) bool {
-	return submissionTime.Before(r.cutoff) && !slices.ContainsFunc(r.held, func(i interval) bool {
-		return !submissionTime.Before(i.start) && submissionTime.Before(i.end)
-	})
+// HasBacklog reports whether the latest started round has left any time held.
+func (r *Rule) HasBacklog() bool { return len(r.held) > 0 }
+
+// GetDecoyRounds returns the rounds of decoys that the latest started round carries. They follow a pause as
+// entries do. Otherwise two groups would see from the size of the backlog whether one member's part is missing.
+func (r *Rule) GetDecoyRounds() float64 {
+	if r.isPaced() {
+		return 1
+	}
+	return r.getLatest().taken.computeLength().toRounds()
 }
 
-// LimitListWrites returns how many of the freeCount writes that single entries have left may carry
-// a list in the latest round. A list is never held, but yields its room to a backlog.
-func (r *Rule) LimitListWrites(freeCount int) int {
-	if r.isBehind {
-		return min(freeCount, 1)
-	}
-	return freeCount
-}
-
-// GetBacklog returns the amount of held time before the latest cutoff.
-func (r *Rule) GetBacklog() (backlog time.Duration) {
-	for _, i := range r.held {
-		backlog += i.end.Sub(i.start)
-	}
-	return backlog
-}
-
-// GetCursor returns the time before which all has been carried. An older value is safe for NewRule.
-func (r *Rule) GetCursor() time.Time {
-	cursor := r.cutoff
-	if len(r.held) > 0 {
-		cursor = r.held[0].start
-	}
-	for _, released := range r.inFlight {
-		if len(released.intervals) > 0 {
-			cursor = getEarlier(cursor, released.intervals[0].start)
-		}
-	}
-	return cursor
-}
-
-// holdInterval adds an interval that overlaps none of held.
-func (r *Rule) holdInterval(added interval) {
-	if !added.start.Before(added.end) {
-		return
-	}
-	index, _ := slices.BinarySearchFunc(r.held, added.start, func(i interval, start time.Time) int { return i.start.Compare(start) })
-	if index < len(r.held) && r.held[index].start.Equal(added.end) {
-		added.end = r.held[index].end
-		r.held = slices.Delete(r.held, index, index+1)
-	}
-	if index > 0 && r.held[index-1].end.Equal(added.start) {
-		r.held[index-1].end = added.end
-	} else {
-		r.held = slices.Insert(r.held, index, added)
-	}
-}
-
-func getEarlier(a, b time.Time) time.Time {
-	if b.Before(a) {
-		return b
-	}
-	return a
+// Clone returns an independent copy.
+func (r *Rule) Clone() *Rule {
+	clone := *r
+	clone.held, clone.started = slices.Clone(r.held), slices.Clone(r.started)
+	return &clone
 }

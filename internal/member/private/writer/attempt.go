@@ -22,8 +22,6 @@ type roundPlan struct {
 	// Write i is usable if writeDraws[i] < Admission.Probability.
 	writeDraws []uint32
 	decoyCount int
-	// startHeight is that of the view's tip at startTime.
-	startHeight uint64
 	// newestRecord is the latest single record that was queued during the round. isFull means that
 	// repacking has left one waiting.
 	newestRecord *request
@@ -47,20 +45,11 @@ type preparedAttempt struct {
 func (s *sender) fillMailbox() error {
 	round := s.view.NextRound
 	if !s.view.AllowsAttempts() || s.mailbox.IsClosed(round) {
+		s.cancelUntakenRound()
 		s.withdrawOffer()
 		return nil
 	}
-	if s.plan.offer != nil && s.plan.round < round {
-		s.rule.SkipRound()
-	}
-	s.rule.StartRound(round, s.view.Tip.Configuration.CountActiveMembers())
-	if s.plan.round != round || s.plan.epoch != s.view.Epoch {
-		s.withdrawOffer()
-		s.plan = roundPlan{
-			round: round, epoch: s.view.Epoch, startTime: s.getTime(), startHeight: s.view.Tip.Height,
-			writeDraws: s.plan.writeDraws[:0], decoyCount: s.takeDecoys(round),
-		}
-	}
+	s.startRound(round)
 	if s.plan.offer != nil && s.plan.offer.GetKeys() != s.view.ComputeKeysDigest() {
 		s.withdrawOffer()
 	}
@@ -207,7 +196,7 @@ func (s *sender) collectTakenOffer() {
 func (s *sender) dissolveStalePacks() (isFound bool) {
 	for _, p := range slices.Backward(slices.Clone(s.queue.packs)) {
 		if p.inFlightCount == 0 && p.isStale() {
-			s.queue.dissolvePack(p)
+			s.queue.removePack(p)
 			isFound = true
 		}
 	}

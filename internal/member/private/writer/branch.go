@@ -189,5 +189,5 @@ func (r *rollback) buildCursor() (outbox.Cursor, error) {
 		}
 	}
 	coverage.ReleasedHeight = min(coverage.ReleasedHeight, height)
-	return outbox.Cursor{Height: height, RecoveryHeight: height, Hold: r.cursor.Hold, Coverage: coverage}, nil
+	return outbox.Cursor{Height: height, RecoveryHeight: height, Release: r.cursor.Release, Coverage: coverage}, nil
 }

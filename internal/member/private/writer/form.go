@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"meridian.example/meridian/internal/crypto/seal"
-	"meridian.example/meridian/internal/member/private/hold"
 	"meridian.example/meridian/internal/member/private/outbox"
 	"meridian.example/meridian/ledger"
 )
@@ -37,7 +36,7 @@ type draft struct {
 // single records has at most writeCount entries, unless its first record needs more.
 func (p *planner) formNextPack(level priority, writeCount int) (*pack, error) {
 	for index, first := range p.queue.eligible[level] {
-		if first.isAwaitingTransfer() || !p.isReleased(first, nil) || !p.knowsRecipients(first) {
+		if first.isAwaitingTransfer() || !p.isRequestReleased(first) || !p.knowsRecipients(first) {
 			continue
 		}
 		d := draft{candidates: []*request{first}, maxEntryCount: writeCount}
@@ -88,9 +87,9 @@ func (r *request) canCopy(count int) bool {
 
 // collectWithRecipients returns the released records among and behind eligible that are in no run and have
 // exactly these recipients. The records of one ordering key may share a pack, since they are saved at once.
-func (p *planner) collectWithRecipients(recipients []string, eligible requestList) (candidates []*request) {
+func (p *planner) collectWithRecipients(recipients []string, eligible requestList) []*request {
 	isMatch := func(r *request) bool {
-		return r.kind == outbox.KindSealed && r.stage == stageReady && !r.isInRuns && len(r.packs) == 0 && slices.Equal(r.selectRecipients(r.getUnpackedMask()), recipients)
+		return r.kind == outbox.KindSealed && p.isRequestReleased(r) && !r.isInRuns && len(r.packs) == 0 && slices.Equal(r.selectRecipients(r.getUnpackedMask()), recipients)
 	}
 	var matches []*request
 	for _, first := range eligible[:min(len(eligible), maxExaminedCount)] {
@@ -106,14 +105,7 @@ func (p *planner) collectWithRecipients(recipients []string, eligible requestLis
 		}
 	}
 	slices.SortFunc(matches, compareSequences)
-	reservedCounts := map[hold.QueueID]int{}
-	for _, r := range matches {
-		// An ordering key has its own queue, so none of its later records is released after a held one.
-		if len(candidates) < ledger.MaxPackRecordCount && p.isReleased(r, reservedCounts) {
-			candidates = append(candidates, r)
-		}
-	}
-	return candidates
+	return matches[:min(len(matches), ledger.MaxPackRecordCount)]
 }
 
 // collectFromLanes returns recipients of first, and the records that all their lanes begin with.
@@ -132,11 +124,10 @@ func (p *planner) collectFromLanes(first *request) (recipients []string, candida
 			return len(other) < len(lane) || !slices.Equal(other[:len(lane)], lane)
 		})
 	}
-	reservedCounts := map[hold.QueueID]int{}
 	for index, r := range lane {
 		isNext := !slices.ContainsFunc(recipients, func(name string) bool { return index >= len(q.getLane(name)) || q.getLane(name)[index] != r })
 		isWhole := len(r.selectRecipients(r.getUnpackedMask())) == len(recipients)
-		if !isNext || !isWhole && !isSplit || !r.canCopy(len(recipients)) || !p.isReleased(r, reservedCounts) {
+		if !isNext || !isWhole && !isSplit || !r.canCopy(len(recipients)) || !p.isRequestReleased(r) {
 			break
 		}
 		candidates = append(candidates, r)

@@ -1,11 +1,9 @@
 package writer
 
 import (
-	"maps"
 	"slices"
 
 	"meridian.example/meridian/internal/crypto/seal"
-	"meridian.example/meridian/internal/member/private/hold"
 	"meridian.example/meridian/internal/member/private/outbox"
 	"meridian.example/meridian/ledger"
 )
@@ -34,8 +32,6 @@ type pack struct {
 	entries  []outbox.Entry
 	states   []entryState
 	priority priority
-	// arrival describes the pack's entries to the hold rule, which counts them once isTaken.
-	arrival hold.Arrival
 
 	remainingCount, inFlightCount int
 	// firstHeight is the lowest height of its certified entries, and lastEntryID the latest of them.
@@ -61,11 +57,6 @@ func (p *pack) getMask(r *request) recipientMask {
 		return r.getFullMask()
 	}
 	return r.computeMask(func(name string) bool { return slices.Contains(p.recipients, name) })
-}
-
-// isSendable reports whether p may have a further attempt.
-func (p *pack) isSendable() bool {
-	return !p.isObsolete && !slices.ContainsFunc(p.requests, func(r *request) bool { return r.stage != stageReady })
 }
 
 // isStale reports whether p can never be sendable again. A cancellation may yet turn out to be too late.
@@ -107,6 +98,7 @@ func (q *queue) addPack(p *pack) {
 }
 
 // removePack reverses addPack, except that the recipients of a complete pack keep their copies.
+// An incomplete one must be neither offered nor in flight.
 func (q *queue) removePack(p *pack) {
 	isOther := func(other *pack) bool { return other == p }
 	q.packs = slices.DeleteFunc(q.packs, isOther)
@@ -128,46 +120,10 @@ func (q *queue) removePack(p *pack) {
 	q.updatePositions(p, state)
 }
 
-// dissolvePack removes a pack that is incomplete, not offered and not in flight.
-func (q *queue) dissolvePack(p *pack) {
-	if p.isTaken {
-		q.rule.WithdrawEntries(p.arrival.Queue, p.arrival.Round, p.remainingCount)
-	}
-	for _, r := range p.requests {
-		if r.stage != stageFinished && !r.hasTokens {
-			q.rule.AddEntries(r.getArrival(r.getTokenCount()))
-			r.hasTokens = true
-		}
-	}
-	q.removePack(p)
-}
-
-// exchangeTokens makes the hold rule count the entries of p instead of the requests that p completes.
-func (q *queue) exchangeTokens(p *pack) {
-	surplusCounts := map[hold.QueueID]int{p.arrival.Queue: -len(p.entries)}
-	for index, r := range p.requests {
-		if r.stage != stageFinished && r.hasTokens && p.isLastCopy[index] {
-			surplusCounts[r.holdQueue] += r.getTokenCount()
-			r.hasTokens = false
-		}
-	}
-	for _, id := range slices.Sorted(maps.Keys(surplusCounts)) {
-		if count := surplusCounts[id]; count > 0 {
-			q.rule.RemoveEntries(id, count)
-		} else if count < 0 {
-			p.arrival.Count = -count
-			q.rule.AddEntries(p.arrival)
-		}
-	}
-}
-
 // setEntryState moves an entry that is not certified to state.
 func (q *queue) setEntryState(e entry, state entryState) {
 	p := e.pack
-	if !p.isTaken { // Another process can have certified the entry of a request that is no record.
-		p.isTaken = true
-		q.exchangeTokens(p)
-	}
+	p.isTaken = true // Another process can have certified the entry of a request that is no record.
 	switch p.states[e.index] {
 	case entryCertified:
 		return
@@ -181,7 +137,6 @@ func (q *queue) setEntryState(e entry, state entryState) {
 	case entryCertified:
 		p.remainingCount--
 		delete(q.packEntries, shortID(p.entries[e.index].ID[:]))
-		q.rule.RemoveEntries(p.arrival.Queue, 1)
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"meridian.example/meridian/internal/ledgertest"
-	"meridian.example/meridian/internal/member/private/hold"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/storage/vfs/memfs"
 	"meridian.example/meridian/internal/testutil"
@@ -137,11 +136,11 @@ func TestPackingReleasesNoHeldRecord(t *testing.T) {
 		h.advanceWriter()
 		ids = append(ids, h.submitAll(newRecord(fmt.Sprint(index), "member-1"))...)
 	}
-	h.runRounds(10) // The rule releases 1.8 records a round, and a small roster at most 1 more.
+	h.runRounds(9) // After the first round, the rule releases 3.6 records a round, and a small roster 0.6 more.
 	h.expectState(ids[15], StateSaved, "")
-	h.expectState(ids[30], StateQueued, ReasonOrderingKey)
+	h.expectState(ids[38], StateQueued, ReasonOrderingKey)
 	h.drainQueue()
-	testutil.RequireEqual(t, "entries in the hold rule", h.writer.rule.CountReady(hold.QueueID(truncateHash(emptyOrderingKey))), 0)
+	testutil.RequireEqual(t, "single requests", len(h.writer.queue.singles), 0)
 }
 
 func TestMergeAndTakeExcludeEachOther(t *testing.T) {

@@ -247,7 +247,7 @@ func (s *eventSequence) restoreKeyFile() {
 }
 
 // pruneBlocks lets blocks leave the retention and, after two days, the index of pruned gaps. The
-// hold rule would delay any request from before those days by an hour, so none remains queued.
+// release rule could delay a request of those days as long, so none remains queued.
 func (s *eventSequence) pruneBlocks() {
 	if s.statesTimes && s.generator.IntN(2) == 0 {
 		s.h.drainQueue()

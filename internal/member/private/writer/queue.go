@@ -3,20 +3,16 @@ package writer
 import (
 	"encoding/binary"
 	"maps"
-	"math"
+	"math/rand/v2"
 	"slices"
 
-	"meridian.example/meridian/internal/member/private/hold"
 	"meridian.example/meridian/internal/member/private/outbox"
+	"meridian.example/meridian/internal/member/private/release"
 	"meridian.example/meridian/ledger"
 )
 
-// The ordering keys and hold queues that no client's key has. hold.DecoyQueue is 0.
-const (
-	markerOrderingKey = iota + 1
-	tombstoneHoldQueue
-	fillerHoldQueue
-)
+// markerOrderingKey is one that no client's key has.
+const markerOrderingKey = 1
 
 var emptyOrderingKey = outbox.HashOrderingKey("")
 
@@ -54,14 +50,15 @@ type laneID struct {
 	recipient   string
 }
 
-// queue holds the pending requests, their packs (pack.go) and their runs (runs.go), and keeps the counts
-// of the hold rule and the progress in the outbox equal to them.
+// queue holds the pending requests, their packs (pack.go) and their runs (runs.go), and keeps
+// the progress in the outbox equal to them.
 //
 // A lane lists requests that must stay in order. That of an ordering key keeps a request until it is
 // finished, which gives ledger order. That of a recipient keeps it only until it has a position in a run.
 type queue struct {
 	outbox *outbox.Outbox
-	rule   *hold.Rule
+	// positionSeed makes the positions within a round differ between members.
+	positionSeed uint64
 	// orderSetting is Options.OrderRecordsWithoutKey, with its default for an upgraded outbox.
 	orderSetting *bool
 
@@ -69,7 +66,9 @@ type queue struct {
 	stageCounts [stageCount]int
 	// undecided lists the requests that the decider may have to examine.
 	undecided []*request
-	lanes     map[laneID]requestList
+	// singles holds the requests of prioritySingle, in the order of submission.
+	singles requestList
+	lanes   map[laneID]requestList
 	// eligible holds the requests with an unpacked recipient that are the first of a lane, or in none.
 	eligible [priorityCount]requestList
 	// fixedEntries has the requests that are no records by their entry IDs.
@@ -85,17 +84,16 @@ type queue struct {
 	isAuthorRevoked bool
 }
 
-func newQueue(box *outbox.Outbox, rule *hold.Rule, orderSetting *bool) *queue {
+func newQueue(box *outbox.Outbox, positionSeed uint64, orderSetting *bool) *queue {
 	return &queue{
-		outbox: box, rule: rule, orderSetting: orderSetting, requests: map[uint64]*request{}, lanes: map[laneID]requestList{},
+		outbox: box, positionSeed: positionSeed, orderSetting: orderSetting, requests: map[uint64]*request{}, lanes: map[laneID]requestList{},
 		fixedEntries: map[shortID]*request{}, packEntries: map[shortID]entry{}, runs: loadRuns(box.GetCursor().Runs),
 		transfers: map[outbox.Transfer]*transfer{},
 	}
 }
 
-// addRequests queues requests in stageUnchecked. The hold rule must know them before it sees another block.
+// addRequests queues requests in stageUnchecked.
 func (q *queue) addRequests(pending []outbox.Pending) (added []*request) {
-	var arrival hold.Arrival
 	for index := range pending {
 		r := q.newRequest(&pending[index])
 		q.requests[r.number], added = r, append(added, r)
@@ -105,26 +103,18 @@ func (q *queue) addRequests(pending []outbox.Pending) (added []*request) {
 			q.fixedEntries[shortID(r.entryID[:])] = r
 		}
 		q.relinkRequest(r, func() {})
-		next := r.getArrival(0)
-		if next.Count = arrival.Count; next != arrival || arrival.Count+r.getTokenCount() > math.MaxInt16 {
-			q.rule.AddEntries(arrival)
-			next.Count = 0
+		if r.priority == prioritySingle {
+			q.singles = q.singles.insertRequest(r, compareSequences)
 		}
-		arrival = r.getArrival(next.Count + r.getTokenCount())
 	}
-	q.rule.AddEntries(arrival)
 	return added
-}
-
-func (r *request) getArrival(count int) hold.Arrival {
-	return hold.Arrival{Queue: r.holdQueue, Round: r.round, Count: count, IsBatch: r.priority != prioritySingle}
 }
 
 func (q *queue) newRequest(pending *outbox.Pending) *request {
 	progress := &pending.Progress
 	r := &request{
-		number: pending.Number, sequence: pending.Sequence, round: pending.Round, uncheckedTime: pending.UncheckedTime, recipients: pending.Recipients,
-		entryID: pending.EntryID, bodySize: int32(pending.BodySize), compressedSize: int32(pending.CompressedSize), kind: pending.Kind, stage: stageUnchecked, hasTokens: true,
+		number: pending.Number, sequence: pending.Sequence, uncheckedTime: pending.UncheckedTime, recipients: pending.Recipients,
+		entryID: pending.EntryID, bodySize: int32(pending.BodySize), compressedSize: int32(pending.CompressedSize), kind: pending.Kind, stage: stageUnchecked,
 		savedMask: progress.SavedMask, packedMask: progress.SavedMask,
 		isCancelRequested: pending.IsCancelRequested, isPartlySaved: progress.IsPartlySaved, hasAttempts: progress.Attempts > 0,
 	}
@@ -135,32 +125,23 @@ func (q *queue) newRequest(pending *outbox.Pending) *request {
 	}
 	switch hasKey := pending.OrderingKey != (ledger.Hash{}) && pending.OrderingKey != emptyOrderingKey; {
 	case r.kind == outbox.KindTombstone:
-		r.priority, r.holdQueue = priorityTombstone, tombstoneHoldQueue
+		r.priority = priorityTombstone
 	case r.kind == outbox.KindMarker: // Its entries are saved in order, since the last alone shows a lost secret.
 		r.priority, r.orderingKey = priorityTombstone, markerOrderingKey
 	case hasKey:
 		r.orderingKey = truncateHash(pending.OrderingKey)
-	case r.transfer != nil:
-		r.holdQueue = hold.QueueID(r.transfer.ID | 1<<63)
+	case r.transfer != nil: // It has neither a lane nor a run.
 	case r.kind != outbox.KindSealed || q.orderSetting != nil && *q.orderSetting:
 		r.orderingKey = truncateHash(emptyOrderingKey)
 	case q.orderSetting == nil || pending.IsBatch:
-		r.isInRuns, r.holdQueue = true, q.selectHoldQueue(r.recipients)
-	default:
-		r.holdQueue = hold.QueueID(r.number | 1<<63)
+		r.isInRuns = true
 	}
-	if r.orderingKey != 0 {
-		r.holdQueue = hold.QueueID(r.orderingKey)
+	random := rand.NewPCG(q.positionSeed, pending.Round)
+	if r.priority == prioritySingle { // The requests of a list share their position.
+		random.Seed(q.positionSeed, r.number)
 	}
+	r.position = release.NewPosition(pending.Round, random.Uint64())
 	return r
-}
-
-// selectHoldQueue returns the queue of the longest lane, whose oldest requests the new one then releases.
-func (q *queue) selectHoldQueue(recipients []string) hold.QueueID {
-	if lane := q.getLane(q.findLongestLane(recipients)); len(lane) > 0 {
-		return lane[len(lane)-1].holdQueue
-	}
-	return hold.QueueID(truncateHash(ledger.ComputeHash("recipient-queue", []byte(recipients[0]))))
 }
 
 func (q *queue) getLane(recipient string) requestList { return q.lanes[laneID{recipient: recipient}] }
@@ -276,9 +257,7 @@ func (q *queue) setStage(r *request, next stage) {
 		r.leaveTransfer()
 		delete(q.requests, r.number)
 		delete(q.fixedEntries, shortID(r.entryID[:]))
-		if r.hasTokens {
-			q.rule.WithdrawEntries(r.holdQueue, r.round, r.getTokenCount())
-		}
+		q.singles = q.singles.deleteRequest(r, compareSequences)
 	default:
 	}
 	r.stage = next

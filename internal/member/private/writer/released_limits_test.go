@@ -10,7 +10,7 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-var errOverheld = errors.New("entries without a debt are delayed")
+var errOverheld = errors.New("new entries are delayed")
 
 // checkFullSpeed applies the limit of the third release's fault test to entryCount new entries: after four
 // undisturbed rounds, at most seven blocks may have fewer of them than the allowance permits.
@@ -30,7 +30,7 @@ func (h *harness) checkFullSpeed(entryCount int) error {
 	return nil
 }
 
-func TestKnownIssueBarrierDelaysEntriesWithoutDebt(t *testing.T) {
+func TestKnownIssueBarrierDelaysNewEntries(t *testing.T) {
 	t.Parallel()
 	checkDelay := func(runOutage func(*harness)) error {
 		h := newHarness(t)
@@ -44,8 +44,8 @@ func TestKnownIssueBarrierDelaysEntriesWithoutDebt(t *testing.T) {
 	testutil.ExpectFailure(t, errOverheld, checkDelay(func(h *harness) { h.skipRounds(45, false) }))
 }
 
-// The age of a backup that is restored in a pause counts as one of the three outages that begin FIFO order.
-func TestKnownIssueRestoreDelaysEntriesWithoutDebt(t *testing.T) {
+// The age of a backup that is restored in a pause counts as an outage.
+func TestRestoreAndRepeatedOutagesDelayNoNewEntry(t *testing.T) {
 	t.Parallel()
 	checkDelay := func(isRestored bool) error {
 		h := newHarness(t)
@@ -65,7 +65,7 @@ func TestKnownIssueRestoreDelaysEntriesWithoutDebt(t *testing.T) {
 		return h.checkFullSpeed(16)
 	}
 	testutil.RequireSuccess(t, checkDelay(false))
-	testutil.ExpectFailure(t, errOverheld, checkDelay(true))
+	testutil.RequireSuccess(t, checkDelay(true))
 }
 
 // The block that makes three missed rounds an absence arrives only after the next round is sent.

@@ -22,7 +22,7 @@ func (s *sender) isRepackable(p *pack) bool {
 // shouldRepack reports whether the newest record would wait, and could join a pack that has had no attempt.
 func (s *sender) shouldRepack() bool {
 	r := s.plan.newestRecord
-	if r == nil || len(r.packs) > 0 || s.plan.isFull || s.newPlanner().isHeld(r) {
+	if r == nil || len(r.packs) > 0 || s.plan.isFull || !s.isRequestReleased(r) {
 		return false
 	}
 	singleCount, _ := s.rule.DivideWrites(s.countUsableWrites(), ledger.MaxWriteCount, len(s.queue.eligible[priorityBatch]))
@@ -31,7 +31,7 @@ func (s *sender) shouldRepack() bool {
 			singleCount--
 		}
 	}
-	return (!r.isEligible || singleCount < r.getTokenCount()) && slices.ContainsFunc(s.queue.packs, func(p *pack) bool {
+	return (!r.isEligible || singleCount < r.estimateEntryCount()) && slices.ContainsFunc(s.queue.packs, func(p *pack) bool {
 		return !p.isTaken && p.priority == prioritySingle && slices.Equal(p.recipients, r.recipients)
 	})
 }
@@ -42,7 +42,7 @@ func (s *sender) repackOffer() error {
 	var dissolved []*pack
 	for _, p := range slices.Backward(slices.Clone(q.packs)) {
 		if s.isRepackable(p) {
-			q.dissolvePack(p)
+			q.removePack(p)
 			dissolved = append(dissolved, p)
 		}
 	}
@@ -52,7 +52,7 @@ func (s *sender) repackOffer() error {
 		return err
 	}
 	for _, p := range formed {
-		q.dissolvePack(p)
+		q.removePack(p)
 	}
 	for _, p := range slices.Backward(dissolved) {
 		q.addPack(p)

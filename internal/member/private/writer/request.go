@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"math/bits"
 
-	"meridian.example/meridian/internal/member/private/hold"
 	"meridian.example/meridian/internal/member/private/outbox"
+	"meridian.example/meridian/internal/member/private/release"
 	"meridian.example/meridian/ledger"
 )
 
@@ -47,10 +47,10 @@ type recipientMask = uint8
 // request is the memory of a pending outbox.Request.
 type request struct {
 	number, sequence uint64
-	// round is that of its hold.Arrival, and uncheckedTime is outbox.Pending.UncheckedTime.
-	round         uint64
+	// position is its time of submission, or that of another single request after an exchange.
+	position release.Position
+	// uncheckedTime is outbox.Pending.UncheckedTime.
 	uncheckedTime int64
-	holdQueue     hold.QueueID
 	// orderingKey, unless 0, names the lane in which the request stays until it is finished.
 	orderingKey uint64
 	recipients  []string
@@ -72,8 +72,6 @@ type request struct {
 	isInRuns bool
 	// isEligible means that queue.eligible lists it.
 	isEligible bool
-	// hasTokens means that the hold rule counts getTokenCount entries for it, and not those of its last pack.
-	hasTokens bool
 	// hasForeignCopy means that the archive has a copy for some recipients, which savedMask may lack.
 	hasForeignCopy bool
 	// These copy the fields of the outbox.
@@ -107,8 +105,10 @@ func (r *request) computeMask(isSelected func(name string) bool) (mask recipient
 	return mask
 }
 
-// getTokenCount estimates the request's entries, which only sealing tells.
-func (r *request) getTokenCount() int { return 1 + max(int(r.bodySize)-1, 0)/ledger.MaxPayloadSize }
+// estimateEntryCount anticipates what only sealing tells.
+func (r *request) estimateEntryCount() int {
+	return 1 + max(int(r.bodySize)-1, 0)/ledger.MaxPayloadSize
+}
 
 // isCancelling reports whether a cancellation is stored and has not come too late.
 func (r *request) isCancelling() bool { return r.isCancelRequested && !r.isPartlySaved }

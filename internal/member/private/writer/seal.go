@@ -8,7 +8,6 @@ import (
 	"meridian.example/meridian/internal/crypto/seal"
 	"meridian.example/meridian/internal/gate"
 	"meridian.example/meridian/internal/member/mailbox"
-	"meridian.example/meridian/internal/member/private/hold"
 	"meridian.example/meridian/internal/member/private/outbox"
 	"meridian.example/meridian/ledger"
 )
@@ -80,9 +79,9 @@ func (s *sender) markRotatedPacks() {
 
 // sealDraft returns the pack of the longest prefix of d.candidates that fits.
 func (p *planner) sealDraft(d draft) (formed *pack, err error) {
-	formed = &pack{requests: d.candidates, recipients: d.recipients, keepsHole: d.keepsHole, arrival: hold.Arrival{Queue: fillerHoldQueue, Round: p.plan.round}}
+	formed = &pack{requests: d.candidates, recipients: d.recipients, keepsHole: d.keepsHole}
 	if len(d.candidates) > 0 {
-		formed.priority, formed.arrival = d.candidates[0].priority, d.candidates[0].getArrival(0)
+		formed.priority = d.candidates[0].priority
 	}
 	for _, r := range d.candidates {
 		formed.isLastCopy = append(formed.isLastCopy, r.savedMask|formed.getMask(r) == r.getFullMask())

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/member/mailbox"
-	"meridian.example/meridian/internal/member/private/hold"
 	"meridian.example/meridian/internal/member/private/outbox"
+	"meridian.example/meridian/internal/member/private/release"
 	"meridian.example/meridian/internal/storage/store"
 	"meridian.example/meridian/ledger"
 )
@@ -32,8 +32,11 @@ type sender struct {
 	isClosed  bool
 	view      mailbox.View
 	generator *rand.Rand
-	rule      *hold.Rule
-	decoys    *hold.DecoySource // nil only in tests
+	rule      *release.Rule
+	decoys    *release.DecoySource // nil only in tests
+	// loadTime is when this process began to accept submissions. extraPhase is for Rule.HasExtraRelease.
+	loadTime   time.Time
+	extraPhase float64
 
 	// No entry of queue is in a block at or below scannedHeight, except those of unlocated.
 	queue         *queue
@@ -63,8 +66,7 @@ type sender struct {
 func (s *sender) loadRequests(seed [32]byte, orderSetting *bool) {
 	cursor := s.outbox.GetCursor()
 	s.view, s.generator = mailbox.View{Tip: s.store.Tip()}, rand.New(rand.NewChaCha8(seed))
-	s.decoys, s.rule = hold.NewDecoySource(s.generator), hold.NewRule(s.generator, cursor.Hold)
-	s.queue, s.tombstoneIDs, s.pausedHeight = newQueue(s.outbox, s.rule, orderSetting), map[shortID]bool{}, cursor.PausedHeight
+	s.queue, s.tombstoneIDs, s.pausedHeight = newQueue(s.outbox, s.generator.Uint64(), orderSetting), map[shortID]bool{}, cursor.PausedHeight
 	for _, id := range s.outbox.ListLoadedTombstoneIDs() {
 		s.tombstoneIDs[shortID(id[:])] = true
 	}
@@ -72,11 +74,12 @@ func (s *sender) loadRequests(seed [32]byte, orderSetting *bool) {
 	s.queue.applyRoster(s.view.Tip.Configuration, false)
 	s.startRecovery(cursor.RecoveryHeight, cursor.RunHeight)
 	s.takePendingRequests()
+	s.loadRule(cursor.Release)
 	s.recovery.isIdle = len(s.queue.requests)+len(s.queue.runs) == 0
 	s.skipPrunedBlocks()
 	s.publishQueuedCount()
 	if len(s.queue.requests) == 0 { // a submission may precede the first Advance
-		cursor.Height, cursor.Coverage = s.store.Tip().Height, s.coverage.getStored()
+		cursor.Height, cursor.Coverage, cursor.Release = s.store.Tip().Height, s.coverage.getStored(), s.getReleaseState()
 		s.outbox.SetCursor(cursor)
 	}
 }
@@ -135,7 +138,7 @@ func (s *sender) storeCursor() {
 	if barrierHeight := s.coverage.barrierHeight.Load(); barrierHeight > 0 {
 		height = min(height, max(barrierHeight, s.exclusiveHeight))
 	}
-	cursor := outbox.Cursor{Height: height, Hold: s.rule.GetState(), Coverage: s.coverage.getStored(), PausedHeight: s.pausedHeight, Runs: s.queue.runs.listStored()}
+	cursor := outbox.Cursor{Height: height, Release: s.getReleaseState(), Coverage: s.coverage.getStored(), PausedHeight: s.pausedHeight, Runs: s.queue.runs.listStored()}
 	cursor.RecoveryHeight, cursor.RunHeight = s.getRecoveryHeights(max(height, s.outbox.GetCursor().Height))
 	s.outbox.SetCursor(cursor)
 }
@@ -194,7 +197,7 @@ func (s *sender) getWaitingReason(number uint64) Reason {
 		return ReasonNextRound
 	case len(r.packs) == 0 && slices.ContainsFunc(r.listLanes(), func(id laneID) bool { return !s.queue.isFirstInLane(r, id) }):
 		return ReasonOrderingKey
-	case s.newPlanner().isHeld(r):
+	case !s.isRequestReleased(r):
 		return ReasonHeld
 	}
 	return ReasonBacklog

@@ -1,4 +1,4 @@
-package hold
+package release
 
 import (
 	"math"
@@ -26,8 +26,8 @@ func NewDecoySource(generator *rand.Rand) *DecoySource {
 	return &DecoySource{generator: generator}
 }
 
-// DrawCount returns the number of decoys for the next round. Call it once a round.
-func (d *DecoySource) DrawCount(rosterSize int) int {
+// DrawCount returns the number of decoys for the next round, which carries roundCount rounds of them. Call it once a round.
+func (d *DecoySource) DrawCount(rosterSize int, roundCount float64) int {
 	transition := d.generator.Float64()
 	switch {
 	case d.rate == 0 && transition*float64(rosterSize) >= meanActiveSources/meanActiveRounds:
@@ -37,7 +37,7 @@ func (d *DecoySource) DrawCount(rosterSize int) int {
 	case transition < 1/meanActiveRounds:
 		d.rate = 0
 	}
-	return computePoissonQuantile(d.rate, d.generator.Float64())
+	return computePoissonQuantile(d.rate*roundCount, d.generator.Float64())
 }
 
 // computePoissonQuantile inverts the distribution function of a Poisson variable

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"meridian.example/meridian/internal/member/private/hold"
+	"meridian.example/meridian/internal/member/private/release"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/storage/vfs/memfs"
 	"meridian.example/meridian/internal/testutil"
@@ -49,38 +49,100 @@ func (h *harness) runOutage(count int, cause string) {
 	}
 }
 
-func TestBacklogIsHeldAndNewEntriesAreNot(t *testing.T) {
+// submitDuringOutage submits countPerRound entries for each round of the outage that runOutage is about to run.
+func (h *harness) submitDuringOutage(roundCount, countPerRound int) (ids []ledger.Hash) {
+	firstRound := h.view.NextRound
+	for index := range roundCount {
+		h.view.NextRound = firstRound + uint64(index)
+		h.updateTime()
+		ids = append(ids, h.submitUnorderedEntries(fmt.Sprint("backlog", index, "/"), countPerRound)...)
+	}
+	h.view.NextRound = firstRound
+	return ids
+}
+
+// A roster of four releases 1.2 rounds of the backlog a round, and each member 0.6 further entries.
+func TestBacklogDrainsAtTheSpeedOfTheRule(t *testing.T) {
 	t.Parallel()
 	for _, cause := range outageCauses {
-		h := newHarness(t)
-		h.submitUnorderedEntries("backlog", 400)
-		h.runOutage(60, cause)
-		h.runRounds(1)
-		h.restartMember(h.disk)
-		newIDs := h.submitUnorderedEntries("new", 20)
-		h.runRounds(8)
-		for _, id := range newIDs {
-			h.expectState(id, StateSaved, "")
-		}
-		h.runRounds(44)
-		if queuedCount, roundCount := h.writer.GetQueuedCount(), 50+h.drainQueue(); queuedCount < 150 || queuedCount > 220 || roundCount > 105 {
-			t.Errorf("%s: %d entries remain after 50 rounds and none after %d, expected about 180 and 100", cause, queuedCount, roundCount)
+		for _, restarts := range []bool{false, true} {
+			h := newHarness(t)
+			h.runRounds(1)
+			h.skipRounds(4, true) // The writer offers nothing outside the attempt window.
+			ids := h.submitDuringOutage(60, 3)
+			h.runOutage(60, cause)
+			if h.runRounds(1); restarts {
+				h.restartMember(h.disk)
+			}
+			h.runRounds(20)
+			savedCount := len(ids) - h.writer.GetQueuedCount()
+			h.expectState(ids[savedCount-10], StateSaved, "")
+			h.expectState(ids[savedCount+10], StateQueued, ReasonHeld)
+			if roundCount := 20 + h.drainQueue(); savedCount < 55 || savedCount > 95 || roundCount > 56 {
+				t.Errorf("%s, restarts %t: %d entries are saved after 20 rounds and all after %d, expected about 80 and 50", cause, restarts, savedCount, roundCount)
+			}
 		}
 	}
 }
 
-func TestCancelledEntryPassesOnNoDebt(t *testing.T) {
+func TestNewEntriesOfAnIdleMemberAreNotHeld(t *testing.T) {
 	t.Parallel()
 	for _, cause := range outageCauses {
 		h := newHarness(t)
-		h.submitUnorderedEntries("backlog", 40) // The extra release of a small roster goes to these.
+		h.runOutage(600, cause)
 		h.runRounds(1)
-		heldID := h.submitEntry("held", "key")
+		h.submitUnorderedEntries("new", 20)
+		testutil.RequireEqual(t, "rounds after the "+cause, h.drainQueue(), 3)
+	}
+}
+
+// The round carries as many entries as if the new ones had been sent, so none accumulates behind its ordering key.
+func TestNewEntriesPassTheirReleaseToOlderOnes(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	h.runRounds(1)
+	h.skipRounds(300, true)
+	oldIDs := h.submitUnorderedEntries("old", 6)
+	h.skipRounds(300, true)
+	h.runRounds(1)
+	newIDs := h.submitUnorderedEntries("new", 3)
+	if count := h.runRounds(1); count < 3 || count > 4 {
+		t.Errorf("the round has %d entries, expected 3 and at most one extra release", count)
+	}
+	h.expectState(oldIDs[2], StateSaved, "")
+	h.expectState(newIDs[0], StateQueued, ReasonHeld)
+}
+
+func TestListIsHeldUntilItsSubmissionTimeIsReleased(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	h.runRounds(1)
+	h.skipRounds(30, true)
+	var list []SubmissionInput
+	for index := range 40 {
+		list = append(list, newPublic(fmt.Sprint(index), fmt.Sprint(index)))
+	}
+	h.submitAll(list...)
+	h.skipRounds(30, true)
+	testutil.RequireEqual(t, "entries in the first 45 rounds", h.runRounds(45), 0)
+	testutil.RequireEqual(t, "entries in the next 12 rounds", h.runRounds(12), len(list))
+}
+
+func TestCancelledEntryDelaysNoLaterOne(t *testing.T) {
+	t.Parallel()
+	for _, cause := range outageCauses {
+		h := newHarness(t)
+		h.runRounds(1)
+		h.skipRounds(60, true)
+		ids := h.submitUnorderedEntries("held", 4) // The extra releases of a small roster go to the first ones.
+		ids = append(ids, h.submitEntry("held", "key"))
 		h.runOutage(60, cause)
 		h.runRounds(2)
-		h.expectState(heldID, StateQueued, ReasonHeld)
+		h.expectState(ids[4], StateQueued, ReasonHeld)
+		for _, id := range ids[2:] {
+			testutil.RequireEqual(t, "state", must.Get(h.writer.Cancel(id)).State, StateCancelled)
+		}
 		newID := h.submitEntry("new", "key")
-		testutil.RequireEqual(t, "state", must.Get(h.writer.Cancel(heldID)).State, StateCancelled)
 		h.runRounds(4)
 		h.expectState(newID, StateSaved, "")
 	}
@@ -119,8 +181,8 @@ func TestBacklogOfWithheldBlocksIsHeld(t *testing.T) {
 			h.appendBlock(round)
 		}
 		h.advanceWriter()
-		if entryCount := h.runRounds(1); entryCount > 3 {
-			t.Errorf("%d entries follow %d withheld blocks, expected at most 3", entryCount, blockCount)
+		if entryCount := h.runRounds(1); entryCount > 5 {
+			t.Errorf("%d entries follow %d withheld blocks, expected at most 5: 2.2 rounds of them, and an extra release", entryCount, blockCount)
 		}
 	}
 }
@@ -139,7 +201,7 @@ func TestIdleWriterSendsDecoysWithoutUsingTheDisk(t *testing.T) {
 	t.Parallel()
 	const roundCount = 200
 	h := newHarness(t)
-	h.writer.decoys, h.view.Admission.Allowance = hold.NewDecoySource(h.writer.generator), 1
+	h.writer.decoys, h.view.Admission.Allowance = release.NewDecoySource(h.writer.generator), 1
 	before := h.disk.(*memfs.FS).GetUsage()
 	if count := h.runRounds(roundCount); count < roundCount/20 {
 		t.Errorf("%d decoys in %d rounds of a small roster", count, roundCount)
@@ -156,14 +218,13 @@ func TestIdleWriterSendsDecoysWithoutUsingTheDisk(t *testing.T) {
 func TestDecoysQueueDuringPauses(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t)
-	h.writer.decoys = hold.NewDecoySource(h.writer.generator)
+	h.writer.decoys = release.NewDecoySource(h.writer.generator)
 	h.skipRounds(2000, true)
 	h.runRounds(1)
-	h.writer.decoys = nil
-	h.runRounds(1)
-	// A member of 4 sends 0.28 decoys a round, and a backlog drains at 0.6 times that.
-	if count := h.runRounds(200); count < 15 || count > 80 {
-		t.Errorf("%d decoys of the pause in 200 rounds, expected about 40", count)
+	// A member of 4 sends 0.28 decoys a round, and a round carries 2.2 rounds of them until the backlog has drained.
+	duringCount := h.runRounds(1650)
+	if afterCount := h.runRounds(1650); duringCount < afterCount*3/2 {
+		t.Errorf("%d decoys follow the pause and %d follow those, expected 2.2 times as many", duringCount, afterCount)
 	}
 }
 
@@ -182,7 +243,9 @@ func TestStatusNamesTheReasonForWaiting(t *testing.T) {
 	h.certifyRound(sent...)
 	h.expectState(first, StateSubmitted, ReasonStoring)
 	h.skipRounds(2000, true)
-	h.expectState(h.submitAll(newRecord("during the pause", "member-1"))[0], StateQueued, ReasonPaused)
+	other = h.submitUnorderedEntries("during the pause", 3)[2]
+	h.expectState(other, StateQueued, ReasonPaused)
+	h.skipRounds(2000, true)
 	h.runRounds(1)
 	h.expectState(other, StateQueued, ReasonHeld)
 	h.view.BarrierRound = 0
@@ -194,18 +257,23 @@ func TestStatusNamesTheReasonForWaiting(t *testing.T) {
 func TestBlocksThatTrailTheirHeadersReleaseNoBurst(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t)
-	h.submitUnorderedEntries("backlog", 10)
+	h.runRounds(1)
+	h.skipRounds(4, true)
+	h.submitDuringOutage(60, 2)
 	h.skipRounds(60, true)
 	h.runRounds(3)
-	debt, firstRound := h.writer.rule.GetState().Debts[0].Debt, h.view.NextRound
+	var rounds [][]ledger.Entry
+	firstRound := h.view.NextRound
 	for range 6 {
-		h.sendRound()
+		rounds = append(rounds, h.sendRound())
 		h.view.HeaderRound = h.view.NextRound - 1
 		h.view.AcceptedRounds = append(h.view.AcceptedRounds, h.view.HeaderRound)
 	}
-	for round := firstRound; round < h.view.NextRound; round++ {
-		h.appendBlock(round)
+	for index, entries := range rounds {
+		h.appendBlock(firstRound+uint64(index), entries...)
 	}
 	h.advanceWriter()
-	testutil.RequireEqual(t, "credit in fifths of a round", debt-h.writer.rule.GetState().Debts[0].Debt, 9)
+	if count := h.runRounds(2); count > 8 {
+		t.Errorf("%d entries in two rounds, expected at most 8: 2.4 rounds of the backlog, and the extra releases", count)
+	}
 }

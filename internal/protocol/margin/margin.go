@@ -1,0 +1,95 @@
+// Package margin computes how much a table may carry. A table shows the number of real attempts only
+// by overflowing, so it must hold the mean L of the single entries, four standard deviations, the
+// writes of three lists, and the claims of four colluding members with W writes each:
+//
+//	L + 4 sqrt(L) + 3 listWrites + 4 W <= K
+//
+// With a arrivals per round, a table carries up to s rounds of them. After a pause, L is s a, and a list
+// gets one write. After a few members with half of the load were excluded, L is (s + 1) a / 2, and a list gets W.
+package margin
+
+import (
+	"math"
+
+	"meridian.example/meridian/ledger"
+)
+
+// ColluderCount is the number of colluding members for which a margin leaves room.
+const ColluderCount = 4
+
+const (
+	listCount      = 3
+	deviationCount = 4
+	// ownDecoyCount is the mean number of entries per round that members send to blur the count.
+	ownDecoyCount = 2.5
+	// minSpeedup applies to a table without a margin, whose backlog must still drain.
+	minSpeedup = 1.4
+
+	// The default table is sized for defaultRosterSize members that submit defaultArrivalCount entries per round.
+	defaultRosterSize, defaultArrivalCount = 6000, 40
+	// undeclaredSpeedup is the highest s without a peak rate. It lets a backlog drain at a gap of 2.
+	undeclaredSpeedup = 2.2
+	// minPacedAttemptCount is the least K that holds undeclaredSpeedup rounds of the default load.
+	minPacedAttemptCount = 136
+)
+
+// Margin is that of one configuration.
+type Margin struct {
+	// Speedup is s. PacedSpeedup replaces it while the ledger leaves out rounds.
+	Speedup, PacedSpeedup float64
+
+	attemptCount, writeCount, arrivalCount float64
+	minListWriteCount                      int
+}
+
+// Compute returns the margin of p with memberCount active members. Its Speedup is the highest that
+// tolerates ColluderCount members, so it follows any change of the table.
+//
+// Without a PeakRate, a roster of over half the default size is assumed to have the default load.
+// A smaller one is assumed to stay far below the capacity of its table.
+func Compute(p ledger.Parameters, memberCount int) Margin {
+	m := Margin{attemptCount: float64(p.GetAttemptCount()), writeCount: float64(p.WriteCount), minListWriteCount: 1}
+	if p.PeakRate > 0 {
+		m.arrivalCount = float64(p.PeakRate)*p.RoundDuration.Seconds() + ownDecoyCount
+		m.Speedup = max(minSpeedup, min(m.computeMaxSpeedup(1), 2*m.computeMaxSpeedup(m.writeCount)-1))
+		m.PacedSpeedup = m.Speedup
+		return m
+	}
+	m.arrivalCount, m.minListWriteCount = defaultArrivalCount+ownDecoyCount, max(1, defaultRosterSize/max(1, memberCount))
+	m.Speedup, m.PacedSpeedup = undeclaredSpeedup, undeclaredSpeedup
+	if 2*memberCount > defaultRosterSize {
+		m.Speedup = min(max(minSpeedup, m.computeMaxSpeedup(1)), undeclaredSpeedup)
+		if m.attemptCount < minPacedAttemptCount {
+			m.PacedSpeedup = m.Speedup
+		}
+	}
+	return m
+}
+
+// computeMaxSpeedup solves the inequality for L / a, and rounds down to a hundredth.
+func (m Margin) computeMaxSpeedup(listWriteCount float64) float64 {
+	room := max(0, m.attemptCount-ColluderCount*m.writeCount-listCount*listWriteCount)
+	root := math.Sqrt(room+deviationCount*deviationCount/4) - deviationCount/2
+	return math.Floor(100*root*root/m.arrivalCount) / 100
+}
+
+// countSpareAttempts returns the attempts that the single entries of roundCount rounds leave.
+func (m Margin) countSpareAttempts(roundCount float64) float64 {
+	mean := roundCount * m.arrivalCount
+	return m.attemptCount - mean - deviationCount*math.Sqrt(mean)
+}
+
+// CountListWrites returns the writes of each list in a table that carries roundCount rounds of single entries.
+func (m Margin) CountListWrites(roundCount float64) int {
+	if roundCount <= 1 {
+		return ledger.MaxWriteCount
+	}
+	return max(m.minListWriteCount, int((m.countSpareAttempts(roundCount)-ColluderCount*m.writeCount)/listCount))
+}
+
+// CountToleratedColluders returns how many members can claim all their writes at the peak rate
+// without making an overflow likely, even while a backlog drains.
+func (m Margin) CountToleratedColluders() int {
+	spareCount := min(m.countSpareAttempts(m.Speedup)-listCount, m.countSpareAttempts((m.Speedup+1)/2)-listCount*m.writeCount)
+	return int(max(0, spareCount) / m.writeCount)
+}
