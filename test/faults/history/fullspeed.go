@@ -46,7 +46,7 @@ func (t *timeline) checkFullSpeedRelease(backlogSteps []backlogStep) {
 		}
 		if len(shortfalls) == maxShortfallCount {
 			shortfalls = nil
-			t.reportViolation(RuleOverheld, "%s withheld entries without a debt from %d blocks; round %d has %d, expected %d",
+			t.reportViolation(RuleOverheld, "%s withheld released entries from %d blocks; round %d has %d, expected %d",
 				t.node, maxShortfallCount, s.round, s.entryCount, expected)
 		}
 	}
@@ -98,21 +98,22 @@ func (t *timeline) listTombstoneCounts() []int {
 // listBatchLimits returns, for each step, the number of writes that batches may certainly use.
 // It is lower while the roster may be draining the backlog of earlier rounds.
 func (t *timeline) listBatchLimits() []int {
-	limits, debt, peakCount := make([]int, len(t.steps)), 0.0, 0
+	limits, backlog, peakCount := make([]int, len(t.steps)), 0.0, 0
+	throttledCounts := t.listThrottledCounts()
 	for index, s := range t.steps {
 		if index > 0 && s.round > t.steps[index-1].round+1 {
-			debt += float64(s.round - t.steps[index-1].round + maxAdmissionDelay)
+			backlog += float64(s.round - t.steps[index-1].round + maxAdmissionDelay)
 		}
-		limits[index] = ledger.DefaultWriteCount
-		if debt > 0 {
-			limits[index] = max(1, batchWriteCount/t.getConfiguration(s.height).CountActiveMembers())
+		limits[index] = ledger.MaxWriteCount
+		if backlog > 0 || throttledCounts[index] > maxBriefThrottle {
+			limits[index] = t.getMargin(s).CountListWrites(t.getMargin(s).PacedSpeedup)
 		}
 		participantCount := t.blocks[s.height].ParticipantCount
 		peakCount = max(peakCount, participantCount)
 		if s.isGood() && s.deliveryRound <= s.round+sendDelay && 10*participantCount >= 9*peakCount {
-			debt = max(0, debt-goodRoundCredit)
+			backlog = max(0, backlog-throttledSpare)
 		} else {
-			debt = max(debt, sendDelay) + 1
+			backlog = max(backlog, sendDelay) + 1
 		}
 	}
 	return limits
@@ -121,41 +122,35 @@ func (t *timeline) listBatchLimits() []int {
 // readyCount counts the entries of single submissions and of batches.
 type readyCount struct{ singleCount, batchCount int }
 
-// queueTail describes the latest saved request of a queue.
-type queueTail struct {
-	round int
-	// startTime is that of the oldest request whose debt it can have inherited.
-	startTime int64
-}
-
 // countReadyEntries returns, for each step, the number of entries that were queued and
-// that neither a debt nor another request of their queues can have blocked.
+// that neither the release rule nor another request of their queues can have blocked.
 func (t *timeline) countReadyEntries(backlogSteps []backlogStep) []readyCount {
-	readyCounts, tails := make([]readyCount, len(t.steps)), map[queueID]queueTail{}
-	isIndependentBatch := t.findIndependentBatches()
+	readyCounts, exchangeRounds := make([]readyCount, len(t.steps)), t.computeExchangeRounds(backlogSteps)
+	// These describe the latest saved request of each queue.
+	tailRounds, tailReleaseRounds := map[queueID]int{}, map[queueID]int{}
 	saved := slices.DeleteFunc(slices.Clone(t.ownRequests), func(r *request) bool { return !r.isSaved })
 	cancelled := slices.DeleteFunc(slices.Clone(t.ownRequests), func(r *request) bool { return t.getCancellationRound(r) == 0 })
 	slices.SortStableFunc(saved, func(a, b *request) int { return comparePositions(a.last, b.last) })
 	for _, r := range slices.CompactFunc(saved, func(a, b *request) bool { return a.last == b.last }) {
 		queues := r.listQueues()
-		predecessorRound, startTime := 0, r.StartTime
+		predecessorRound, savedRound := 0, int(t.blocks[r.last.height].Round)
+		releaseRound, isSingle := exchangeRounds[r]
+		if !isSingle || r.batch != 0 {
+			releaseRound = max(releaseRound, computeReleaseRound(backlogSteps, t.getRound(r.StartTime), t.getQueuedRound(r), savedRound))
+		}
 		for _, queue := range queues {
-			tail, isFound := tails[queue]
 			if queue.recipient == "" { // The recipients restore the order of the other queues.
-				predecessorRound = max(predecessorRound, tail.round)
+				predecessorRound = max(predecessorRound, tailRounds[queue])
 			}
-			// A queue sends its oldest entries first, so r can inherit a predecessor's debt.
-			if isFound && t.getRound(r.StartTime) <= tail.round+sendDelay {
-				startTime = min(startTime, tail.startTime)
-			}
+			// A held predecessor also keeps r out of its runs.
+			releaseRound = max(releaseRound, tailReleaseRounds[queue])
 		}
 		for _, end := range r.copyEnds { // The last copy waits for the others.
 			if end != r.last {
 				predecessorRound = max(predecessorRound, int(t.blocks[end.height].Round))
 			}
 		}
-		entry := ownEntry{t.getRound(startTime), t.getQueuedRound(r), int(t.blocks[r.last.height].Round)}
-		readyRound := max(predecessorRound, entry.queuedRound, t.computeReleaseRound(startTime, r), computeFIFOReleaseRound(backlogSteps, entry, isIndependentBatch[r.batch]))
+		readyRound := max(predecessorRound, t.getQueuedRound(r), releaseRound)
 		// Until its cancellation is confirmed, a request may be saved, and blocks its pack and its queues.
 		for _, other := range cancelled {
 			if other.StartTime <= r.acknowledgedTime && r.sharesQueue(other) {
@@ -175,7 +170,7 @@ func (t *timeline) countReadyEntries(backlogSteps []backlogStep) []readyCount {
 			}
 		}
 		for _, queue := range queues {
-			tails[queue] = queueTail{int(t.blocks[r.last.height].Round), startTime}
+			tailRounds[queue], tailReleaseRounds[queue] = savedRound, min(releaseRound, savedRound)
 		}
 	}
 	return readyCounts
@@ -210,7 +205,7 @@ func (c *checker) getAllowance(height uint64) int {
 	for isNamedBefore(height - admissionDelay - extraDelay) {
 		extraDelay++
 	}
-	allowance := ledger.DefaultWriteCount
+	allowance := c.getConfiguration(height).Parameters.WriteCount
 	for delay := minAdmissionDelay + extraDelay; delay <= maxAdmissionDelay+extraDelay; delay++ {
 		allowance = min(allowance, int(c.headers[height-delay].GetRate()/ledger.RateOne))
 	}

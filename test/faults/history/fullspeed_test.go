@@ -24,18 +24,18 @@ func TestCancellationExcusesOnlyItsQueueUntilItIsConfirmed(t *testing.T) {
 		delayRounds, cancellationRound int
 		isViolation                    bool
 	}{{"1", 12, arrivalRound + 12, false}, {"2", 12, arrivalRound + 12, true}, {"1", 12, arrivalRound + 1, true}, {"1", 30, arrivalRound + 30, true}} {
-		model := holdModel{hasOneOrderingKey: true, delayRounds: test.delayRounds, countArrivals: func(round int) int { return map[int]int{arrivalRound: 1}[round] }}
+		model := releaseModel{hasOneOrderingKey: true, delayRounds: test.delayRounds, countArrivals: func(round int) int { return map[int]int{arrivalRound: 1}[round] }}
 		c := model.generateHistory(modelGenesis)
 		member := c.listTimelines(c.checkAllowances())[0]
 		member.addCancellation(test.orderingKey, test.cancellationRound).StartTime = modelGenesis.Configuration.RoundStart(arrivalRound - 1).UnixNano()
-		member.checkFullSpeedRelease(nil)
+		member.checkFullSpeedRelease(member.listBacklogSteps())
 		if count := c.ViolationCounts[RuleOverheld]; (count > 0) != test.isViolation {
 			t.Errorf("%+v has %d violations of %s", test, count, RuleOverheld)
 		}
 	}
 }
 
-// The member has a backlog without a debt, and ten consecutive blocks each lack unusedCount of its entries.
+// The member has a released backlog, and ten consecutive blocks each lack unusedCount of its entries.
 func TestOverheldCountsEachTombstoneOnce(t *testing.T) {
 	const firstRound, blockCount = modelOutageRound + sendDelay, 10
 	for name, test := range map[string]struct {
@@ -49,7 +49,7 @@ func TestOverheldCountsEachTombstoneOnce(t *testing.T) {
 		"three unused writes":       {20, firstRound - 1, 3, true},
 		"tombstones of idle rounds": {5, firstRound / 2, 1, true},
 	} {
-		c := holdModel{lastRound: modelOutageRound + 19}.generateHistory(modelGenesis)
+		c := releaseModel{lastRound: modelOutageRound + 19}.generateHistory(modelGenesis)
 		member := c.listTimelines(c.checkAllowances())[0]
 		for index := range blockCount {
 			member.steps[member.findStepAfter(firstRound-1)+index].entryCount -= test.unusedCount
@@ -57,7 +57,7 @@ func TestOverheldCountsEachTombstoneOnce(t *testing.T) {
 		for range test.cancellationCount {
 			member.addCancellation("", test.cancellationRound)
 		}
-		member.checkFullSpeedRelease(nil)
+		member.checkFullSpeedRelease(member.listBacklogSteps())
 		if count := c.ViolationCounts[RuleOverheld]; (count > 0) != test.isViolation {
 			t.Errorf("%s: %d violations of %s, expected isViolation = %t", name, count, RuleOverheld, test.isViolation)
 		}

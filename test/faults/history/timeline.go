@@ -21,13 +21,8 @@ type timeline struct {
 	// samples are the tips with a health, and clockSamples those of a writable member.
 	samples, clockSamples []*Event
 	// steps has one element per block, in ascending order.
-	steps   []step
-	entries []ownEntry
+	steps []step
 }
-
-// ownEntry has the rounds in which one of the member's entries was first submitted, certainly
-// queued, and saved. savedRound is math.MaxInt if the entry is still queued.
-type ownEntry struct{ sentRound, queuedRound, savedRound int }
 
 // step describes one block as one member's client saw it.
 type step struct {
@@ -36,11 +31,13 @@ type step struct {
 	// isAccepted reports that the member took part in the block. Otherwise it missed it, unless
 	// isUnsampled: the block then follows the last sample.
 	isAccepted, isUnsampled bool
-	// isBarred reports a block of the attempt window after an absence, which the hold rule counts as bad.
+	// isBarred reports a block of the attempt window after an absence, which carries no entry of the member.
 	// mayBeBarred also reports it where the history cannot show whether the member was absent.
 	isBarred, mayBeBarred bool
 	// hasTable is false for an overflowed, damaged or absent table.
 	hasTable bool
+	// mayAllowRetries reports an accepted share in a table that was neither decoded nor empty. Its time counts as carried.
+	mayAllowRetries bool
 	// entryCount counts the member's entries in the block.
 	entryCount int
 	// deliveryRound is the round in which the member first served the block.
@@ -56,8 +53,9 @@ func (s step) isCertainlyGood() bool {
 
 func (c *checker) checkTimelines(entryCounts map[memberRound]int) {
 	for _, t := range c.listTimelines(entryCounts) {
+		startedCounts := t.countStartedRequests()
 		for _, o := range t.listOutages() {
-			t.checkHeldRelease(o)
+			t.checkHeldRelease(o, startedCounts)
 		}
 		t.checkBarriers()
 		t.checkFullSpeedRelease(t.listBacklogSteps())
@@ -84,7 +82,6 @@ func (c *checker) listTimelines(entryCounts map[memberRound]int) (timelines []*t
 			t.loadSteps(entryCounts)
 			t.markPossibleBarriers()
 			t.markCertainBarriers()
-			t.loadEntries()
 			timelines = append(timelines, t)
 		}
 	}
@@ -128,30 +125,10 @@ func (t *timeline) loadSteps(entryCounts map[memberRound]int) {
 		entryCount := entryCounts[memberRound{t.node, round}]
 		t.steps = append(t.steps, step{
 			height: height, round: int(round), isAccepted: isAccepted[round] || entryCount > 0, isUnsampled: int(round) > lastRound,
-			hasTable: t.blocks[height].Table == ledger.TableDecoded.String(), entryCount: entryCount, deliveryRound: cmp.Or(deliveryRounds[height], math.MaxInt),
+			mayAllowRetries: (isAccepted[round] || entryCount > 0) && t.blocks[height].Table != ledger.TableDecoded.String() && len(t.blocks[height].Entries) > 0,
+			hasTable:        t.blocks[height].Table == ledger.TableDecoded.String(), entryCount: entryCount, deliveryRound: cmp.Or(deliveryRounds[height], math.MaxInt),
 		})
 	}
-}
-
-// loadEntries includes those that are still queued: an ordering key spends their release on its oldest entries.
-func (t *timeline) loadEntries() {
-	entries := map[ledger.Hash]ownEntry{}
-	for _, r := range t.ownRequests {
-		entry := ownEntry{t.getRound(r.StartTime), t.getQueuedRound(r), math.MaxInt}
-		if len(r.entryIDs) == 0 && r.isPending() {
-			entries[r.id] = entry
-		}
-		for _, id := range r.entryIDs {
-			if r.isPending() {
-				entries[id] = entry
-			}
-		}
-		for _, location := range r.positions {
-			block := t.blocks[location.height]
-			entries[block.Entries[location.index].ID] = ownEntry{entry.sentRound, entry.queuedRound, int(block.Round)}
-		}
-	}
-	t.entries = slices.Collect(maps.Values(entries))
 }
 
 // getRound converts a time of the member's recorder to the member's round. It uses

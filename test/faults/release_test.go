@@ -26,7 +26,7 @@ import (
 // roundProcessorTime is what a padded round of the test's 30 nodes needs, with a quarter to spare.
 const roundProcessorTime = 800 * time.Millisecond
 
-var holdRoundDuration = flag.Duration("hold-round", 0, "round duration of the hold rule's test; 0 scales it to the available processors")
+var holdRoundDuration = flag.Duration("hold-round", 0, "round duration of the release rule's test; 0 scales it to the available processors")
 
 const (
 	// entriesPerRound is about one for each member.
@@ -44,9 +44,9 @@ type holdCase struct {
 	backlogs chan int
 }
 
-// Void rounds give every entry a debt, and can leave a rule without a case. The schedules then also
+// Void rounds hold every entry, and can leave a rule without a case. The schedules then also
 // run with longer rounds, which the machine can keep. A violation in any history fails the test.
-func TestOnlyBacklogsOfOutagesAreHeld(t *testing.T) {
+func TestOnlyTheTimeOfOutagesIsHeld(t *testing.T) {
 	testutil.SkipIfShort(t)
 	executable := testutil.BuildExecutable(t, injectionEdits...)
 	for roundDuration := cmp.Or(*holdRoundDuration, testutil.ScaleRoundDuration(t, 125*time.Millisecond, roundProcessorTime)); ; roundDuration *= 2 {
@@ -139,10 +139,27 @@ func (c *holdCase) disconnectMember(blockCount uint64, backlogSize int) {
 	c.recordStart()
 	blocked := impairment{isBlocked: true}
 	removeRules := c.network.addRules(&linkRule{blocked, c.targets, c.replicas}, &linkRule{blocked, c.replicas, c.targets})
+	// The middle of an outage is released last.
+	c.waitForBlocks(blockCount / 2)
 	c.backlogs <- backlogSize
-	c.waitForBlocks(blockCount)
+	c.waitForBlocks(blockCount - blockCount/2)
+	if blockCount == longOutageBlockCount {
+		c.waitForConnectionTimeouts()
+	}
 	removeRules()
 	c.waitForReturn()
+}
+
+// waitForConnectionTimeouts waits until the member uploads nothing, from which the checker recognizes an absence.
+func (c *holdCase) waitForConnectionTimeouts() {
+	const silentRoundCount = 2
+	ctx, cancel := context.WithTimeout(c.t.Context(), progressTimeout)
+	defer cancel()
+	c.reportError(devnet.WaitUntil(ctx, func() bool {
+		health, err := c.member.Client.GetHealth(c.t.Context())
+		return err == nil && len(health.Traffic) >= silentRoundCount &&
+			!slices.ContainsFunc(health.Traffic[len(health.Traffic)-silentRoundCount:], func(traffic client.RoundTraffic) bool { return traffic.UploadBytes > 0 })
+	}))
 }
 
 // queueHeldBacklog starts its outage after those of the other members. An overflow from their backlogs

@@ -8,10 +8,8 @@ import (
 	"time"
 
 	"meridian.example/meridian/client"
-	"meridian.example/meridian/internal/codec"
 	"meridian.example/meridian/internal/ledgertest"
-	"meridian.example/meridian/internal/member/private/hold"
-	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/member/private/release"
 	"meridian.example/meridian/ledger"
 )
 
@@ -30,9 +28,9 @@ const (
 	causeExclusion
 )
 
-// holdModel generates the history of a member that runs the hold rule, and that gets a backlog
-// and misses blocks from modelOutageRound on. It also gets one entry in every fourth round.
-type holdModel struct {
+// releaseModel generates the history of a member that runs the release rule, misses blocks from modelOutageRound
+// on, and gets a backlog in the middle of that outage. It also gets one entry in every fourth round.
+type releaseModel struct {
 	missedCount int
 	// isMissedAgain, if not nil, adds further rounds to the outage.
 	isMissedAgain func(round int) bool
@@ -54,18 +52,17 @@ type holdModel struct {
 	// ends after lastRound, unless they are 0.
 	lastSampleRound, lastRound int
 	// countArrivals, if not nil, replaces the load by single submissions.
-	countArrivals func(round int) int
-	// hasOneOrderingKey makes the oldest entries use the release of newer ones.
+	countArrivals     func(round int) int
 	hasOneOrderingKey bool
 
 	// The remaining fields plant faults. forgetDelay, unless 0, is the number of rounds after the
-	// outage until the debts are lost. extraReleaseCount further entries leave in each round.
+	// outage until the held time is lost. extraReleaseCount further entries leave in each round.
 	forgetDelay, extraReleaseCount int
-	// holdsNewEntries gives every entry the debt of the backlog.
+	// holdsNewEntries gives every entry the time of the backlog.
 	holdsNewEntries bool
 	// The first unbarredCount rounds of barredCount carry entries.
 	unbarredCount int
-	// creditsBarrier lowers the debts in the rounds of barredCount.
+	// creditsBarrier releases time in the rounds of barredCount.
 	creditsBarrier bool
 	// throttlesBatches limits batches to one write even when the roster has no backlog.
 	throttlesBatches bool
@@ -75,28 +72,30 @@ type holdModel struct {
 
 type modelEntry struct {
 	client.Entry
-	queue   hold.QueueID
-	isBatch bool
-	// delayRounds is the remaining part of holdModel.delayRounds.
+	// position is ownPosition until the member exchanges it.
+	position, ownPosition release.Position
+	isBatch               bool
+	// delayRounds is the remaining part of releaseModel.delayRounds.
 	round, delayRounds int
 }
 
-func (e modelEntry) getArrival() hold.Arrival {
-	return hold.Arrival{Queue: e.queue, Round: uint64(e.round), Count: 1, IsBatch: e.isBatch}
-}
-
-func restartRule(rule *hold.Rule, random *rand.Rand, queue []modelEntry) *hold.Rule {
-	var state hold.State
-	must.Succeed(codec.Unmarshal(codec.Marshal(rule.GetState()), &state))
-	rule = hold.NewRule(random, state)
-	for _, entry := range queue {
-		rule.AddEntries(entry.getArrival())
+func restartRule(rule *release.Rule, tip ledger.Tip, queue []modelEntry) *release.Rule {
+	var positions []release.Position
+	for index := range queue {
+		queue[index].position, positions = queue[index].ownPosition, append(positions, queue[index].ownPosition)
 	}
-	return rule
+	return release.NewRule(rule.GetState(), positions, tip)
 }
 
 // takeEntries splits queue into the entries that the member sends and those that wait.
-func (m holdModel) takeEntries(rule *hold.Rule, queue []modelEntry, roundsSinceReturn int) (sent []client.Entry, waiting []modelEntry) {
+func (m releaseModel) takeEntries(rule *release.Rule, queue []modelEntry, roundsSinceReturn int) (sent []client.Entry, waiting []modelEntry) {
+	rule.ReleaseOldestFirst(func(yield func(*release.Position) bool) {
+		for index := range queue {
+			if !queue[index].isBatch && !m.holdsNewEntries && !yield(&queue[index].position) {
+				return
+			}
+		}
+	}, rule.HasExtraRelease(0))
 	extraCount := m.extraReleaseCount
 	if m.forgetDelay > 0 && roundsSinceReturn >= m.forgetDelay {
 		extraCount = ledger.DefaultWriteCount
@@ -106,7 +105,7 @@ func (m holdModel) takeEntries(rule *hold.Rule, queue []modelEntry, roundsSinceR
 		batchLimit = 1
 	}
 	for index, entry := range queue {
-		if len(sent) == ledger.DefaultWriteCount || entry.isBatch && batchLimit == 0 || index >= extraCount && rule.CountReady(entry.queue) == 0 {
+		if len(sent) == ledger.DefaultWriteCount || entry.isBatch && batchLimit == 0 || index >= extraCount && !rule.IsReleased(entry.position) {
 			waiting = append(waiting, entry)
 			continue
 		}
@@ -119,22 +118,21 @@ func (m holdModel) takeEntries(rule *hold.Rule, queue []modelEntry, roundsSinceR
 			batchLimit--
 		}
 		sent = append(sent, entry.Entry)
-		rule.RemoveEntries(entry.queue, 1)
 	}
 	return sent, waiting
 }
 
 // checkHistory applies only the rules of a timeline, so the blocks need no signatures.
-func (m holdModel) checkHistory(genesis *ledger.Genesis) *Report {
+func (m releaseModel) checkHistory(genesis *ledger.Genesis) *Report {
 	c := m.generateHistory(genesis)
 	c.checkTimelines(c.checkAllowances())
 	return &c.Report
 }
 
 // generateHistory returns a checker that has loaded the blocks and the requests.
-func (m holdModel) generateHistory(genesis *ledger.Genesis) *checker {
+func (m releaseModel) generateHistory(genesis *ledger.Genesis) *checker {
 	configuration, random := genesis.Configuration, rand.New(rand.NewPCG(m.seed, 0))
-	rule, blocks, headers := hold.NewRule(random, hold.State{}), map[uint64]*client.Block{}, map[uint64]ledger.Header{}
+	rule, blocks, headers := release.NewRule(release.State{}, nil, ledger.Tip{Configuration: configuration}), map[uint64]*client.Block{}, map[uint64]ledger.Header{}
 	var events []Event
 	var queue []modelEntry
 	returnRound, sentRoundCount, missCount := modelOutageRound+m.missedCount, uint64(0), 0
@@ -167,14 +165,14 @@ func (m holdModel) generateHistory(genesis *ledger.Genesis) *checker {
 				Groups: []client.GroupHealth{{MissCount: missCount}, {}, {}},
 			}})
 		}
-		block, participation := &client.Block{Height: uint64(len(blocks) + 1), Round: uint64(round), Table: ledger.TableDecoded.String()}, hold.ParticipationMissed
+		block, participation := &client.Block{Height: uint64(len(blocks) + 1), Round: uint64(round), Table: ledger.TableDecoded.String()}, release.ParticipationMissed
 		if !isOutage && !isRestarting {
-			participation = hold.ParticipationAccepted
-			rule.StartRound(block.Round, len(configuration.Members))
+			participation = release.ParticipationAccepted
+			rule.StartRound(block.Round)
 			if round < returnRound+m.unbarredCount || round >= returnRound+m.barredCount {
 				block.Entries, queue = m.takeEntries(rule, queue, round-returnRound)
 			} else if !m.creditsBarrier {
-				participation = hold.ParticipationStale
+				rule.CancelRounds(block.Round)
 			}
 		}
 		if !isOutage || !m.isPause {
@@ -183,31 +181,38 @@ func (m holdModel) generateHistory(genesis *ledger.Genesis) *checker {
 				header.NamedRounds = m.outageNamedRounds
 			}
 			blocks[block.Height], headers[block.Height] = block, header
-			rule.ObserveBlock(&header, participation, &configuration.Parameters)
+			rule.ObserveBlock(&header, configuration, participation)
 			addEvent(Event{Kind: KindBlock, Block: block})
 		}
 		if round == m.restartRound {
-			rule = restartRule(rule, random, queue)
+			rule, sentRoundCount = restartRule(rule, ledger.Tip{Height: uint64(len(blocks)), Round: blocks[uint64(len(blocks))].Round, Configuration: configuration}, queue), 0
 		}
 		arrivalCount, arrivalRound := round%4/3, round+1
-		if round == modelOutageRound || round == returnRound+20 {
+		if round == modelOutageRound+m.missedCount/2 || round == returnRound+20 {
 			arrivalCount = modelBacklogSize
+		}
+		if m.barredCount > 0 && returnRound-1 <= round && round <= returnRound+m.barredCount { // Each round of a barrier could carry an entry.
+			arrivalCount = max(arrivalCount, 1)
 		}
 		if m.countArrivals != nil {
 			arrivalCount = m.countArrivals(round)
 		}
 		if m.holdsNewEntries {
-			arrivalRound = min(arrivalRound, modelOutageRound+1)
+			arrivalRound = min(arrivalRound, modelOutageRound+m.missedCount/2+1)
 		}
+		position := release.NewPosition(uint64(arrivalRound), random.Uint64())
 		for range arrivalCount {
 			key := fmt.Sprint(len(events))
-			entry := modelEntry{client.Entry{ID: HashBody([]byte(key)), Payload: []byte(key)}, hold.QueueID(len(events)), arrivalCount == modelBacklogSize, arrivalRound, m.delayRounds}
+			orderingKey, isBatch := key, arrivalCount == modelBacklogSize
 			if m.hasOneOrderingKey {
-				entry.queue = 1
+				orderingKey = "1"
 			}
+			if !isBatch {
+				position = release.NewPosition(uint64(arrivalRound), random.Uint64())
+			}
+			entry := modelEntry{client.Entry{ID: HashBody([]byte(key)), Payload: []byte(key)}, position, position, isBatch, arrivalRound, m.delayRounds}
 			queue = append(queue, entry)
-			rule.AddEntries(entry.getArrival())
-			addEvent(Event{Kind: KindRequest, Key: key, Request: &Request{OrderingKey: fmt.Sprint(entry.queue), BodyHash: entry.ID}})
+			addEvent(Event{Kind: KindRequest, Key: key, Request: &Request{OrderingKey: orderingKey, BodyHash: entry.ID}})
 			addEvent(Event{Kind: KindResponse, Key: key, Stream: int64(round * (arrivalCount / modelBacklogSize)), Status: &client.EntryStatus{ID: entry.ID, EntryIDs: []ledger.Hash{entry.ID}, State: client.StateQueued}})
 		}
 	}
@@ -221,33 +226,33 @@ func (m holdModel) generateHistory(genesis *ledger.Genesis) *checker {
 
 var (
 	modelGenesis = ledgertest.New(ledgertest.Options{MemberCount: 16}).Genesis
-	largeGenesis = ledgertest.New(ledgertest.Options{MemberCount: batchWriteCount / 4}).Genesis
+	largeGenesis = ledgertest.New(ledgertest.Options{MemberCount: 1500}).Genesis
 )
 
-func TestCheckHoldRule(t *testing.T) {
+func TestCheckReleaseRule(t *testing.T) {
 	for name, test := range map[string]struct {
-		model    holdModel
+		model    releaseModel
 		expected Rule
 	}{
-		"held after an outage":                    {holdModel{missedCount: 60}, ""},
-		"held after a pause":                      {holdModel{missedCount: 60, isPause: true}, ""},
-		"held across a kill":                      {holdModel{missedCount: 60, restart: KindFault}, ""},
-		"held across a power loss":                {holdModel{missedCount: 60, restart: KindLedgerLoss}, ""},
-		"burst after an outage":                   {holdModel{missedCount: 60, forgetDelay: 1}, RuleUnheld},
-		"burst after a pause":                     {holdModel{missedCount: 60, isPause: true, forgetDelay: 1}, RuleUnheld},
-		"burst after a kill":                      {holdModel{missedCount: 60, restart: KindFault, forgetDelay: 2}, RuleUnheld},
-		"burst after a power loss":                {holdModel{missedCount: 60, restart: KindLedgerLoss, forgetDelay: 2}, RuleUnheld},
-		"barrier after a partition":               {holdModel{missedCount: 60, cause: causePartition, barredCount: 3}, ""},
-		"barrier after a freeze":                  {holdModel{missedCount: 60, cause: causeFreeze, barredCount: 3}, ""},
-		"no barrier after an exclusion":           {holdModel{missedCount: 60, cause: causeExclusion}, ""},
-		"no barrier after a partition":            {holdModel{missedCount: 60, cause: causePartition}, RuleUnheld},
-		"short barrier after a partition":         {holdModel{missedCount: 60, cause: causePartition, barredCount: 2}, RuleUnheld},
-		"short barrier after a freeze":            {holdModel{missedCount: 60, cause: causeFreeze, barredCount: 2}, RuleUnheld},
-		"long barrier under a gap":                {holdModel{missedCount: 60, cause: causeFreeze, barredCount: 6, outageNamedRounds: 0b101010}, ""},
-		"short barrier under a gap":               {holdModel{missedCount: 60, cause: causeFreeze, barredCount: 5, outageNamedRounds: 0b101010}, RuleUnheld},
-		"fast release":                            {holdModel{missedCount: 60, extraReleaseCount: 5}, RuleUnheld},
-		"new entries are held":                    {holdModel{missedCount: 60, holdsNewEntries: true}, RuleOverheld},
-		"new entries are held after a power loss": {holdModel{missedCount: 60, restart: KindLedgerLoss, holdsNewEntries: true}, RuleOverheld},
+		"held after an outage":                    {releaseModel{missedCount: 60}, ""},
+		"held after a pause":                      {releaseModel{missedCount: 60, isPause: true}, ""},
+		"held across a kill":                      {releaseModel{missedCount: 60, restart: KindFault}, ""},
+		"held across a power loss":                {releaseModel{missedCount: 60, restart: KindLedgerLoss}, ""},
+		"burst after an outage":                   {releaseModel{missedCount: 60, forgetDelay: 1}, RuleUnheld},
+		"burst after a pause":                     {releaseModel{missedCount: 60, isPause: true, forgetDelay: 1}, RuleUnheld},
+		"burst after a kill":                      {releaseModel{missedCount: 60, restart: KindFault, forgetDelay: 2}, RuleUnheld},
+		"burst after a power loss":                {releaseModel{missedCount: 60, restart: KindLedgerLoss, forgetDelay: 2}, RuleUnheld},
+		"barrier after a partition":               {releaseModel{missedCount: 60, cause: causePartition, barredCount: 3}, ""},
+		"barrier after a freeze":                  {releaseModel{missedCount: 60, cause: causeFreeze, barredCount: 3}, ""},
+		"no barrier after an exclusion":           {releaseModel{missedCount: 60, cause: causeExclusion}, ""},
+		"no barrier after a partition":            {releaseModel{missedCount: 60, cause: causePartition}, RuleUnheld},
+		"short barrier after a partition":         {releaseModel{missedCount: 60, cause: causePartition, barredCount: 2}, RuleUnheld},
+		"short barrier after a freeze":            {releaseModel{missedCount: 60, cause: causeFreeze, barredCount: 2}, RuleUnheld},
+		"long barrier under a gap":                {releaseModel{missedCount: 60, cause: causeFreeze, barredCount: 6, outageNamedRounds: 0b101010}, ""},
+		"short barrier under a gap":               {releaseModel{missedCount: 60, cause: causeFreeze, barredCount: 5, outageNamedRounds: 0b101010}, RuleUnheld},
+		"fast release":                            {releaseModel{missedCount: 60, extraReleaseCount: 5}, RuleUnheld},
+		"new entries are held":                    {releaseModel{missedCount: 60, holdsNewEntries: true}, RuleOverheld},
+		"new entries are held after a power loss": {releaseModel{missedCount: 60, restart: KindLedgerLoss, holdsNewEntries: true}, RuleOverheld},
 	} {
 		t.Run(name, func(t *testing.T) {
 			report := test.model.checkHistory(modelGenesis)
@@ -268,14 +273,14 @@ func TestCheckLongBarrier(t *testing.T) {
 	genesis := ledgertest.New(ledgertest.Options{MemberCount: 16}).Genesis
 	genesis.Configuration.Parameters = genesis.Configuration.Parameters.WithRoundDuration(125 * time.Millisecond)
 	for name, test := range map[string]struct {
-		model    holdModel
+		model    releaseModel
 		expected Rule
 	}{
-		"debts rise in the barrier":   {holdModel{missedCount: 31, cause: causeFreeze, barredCount: 16}, ""},
-		"debts fall in the barrier":   {holdModel{missedCount: 31, cause: causeFreeze, barredCount: 16, creditsBarrier: true}, RuleUnheld},
-		"late barrier":                {holdModel{missedCount: 16, cause: causeFreeze, barredCount: 16, unbarredCount: 3}, RuleUnheld},
-		"barrier after an exclusion":  {holdModel{missedCount: 20, cause: causeExclusion, barredCount: 16}, RuleOverheld},
-		"barrier after a short break": {holdModel{missedCount: 15, cause: causeFreeze, barredCount: 16}, RuleOverheld},
+		"time is held in the barrier":   {releaseModel{missedCount: 31, cause: causeFreeze, barredCount: 16}, ""},
+		"time is released in the barrier":   {releaseModel{missedCount: 31, cause: causeFreeze, barredCount: 16, creditsBarrier: true}, RuleUnheld},
+		"late barrier":                {releaseModel{missedCount: 16, cause: causeFreeze, barredCount: 16, unbarredCount: 3}, RuleUnheld},
+		"barrier after an exclusion":  {releaseModel{missedCount: 20, cause: causeExclusion, barredCount: 16}, RuleOverheld},
+		"barrier after a short break": {releaseModel{missedCount: 15, cause: causeFreeze, barredCount: 16}, RuleOverheld},
 	} {
 		report := test.model.checkHistory(genesis)
 		for _, rule := range []Rule{RuleUnheld, RuleOverheld} {
@@ -293,8 +298,8 @@ func TestBarrierExcusesNoLaterRound(t *testing.T) {
 	violationCount := 0
 	for missedCount := 44; missedCount < 48; missedCount++ {
 		for extraCount := range 16 {
-			expected := holdModel{missedCount: missedCount, cause: causeExclusion, barredCount: window + extraCount, excludedCount: window}.checkHistory(modelGenesis).ViolationCounts[RuleOverheld]
-			count := holdModel{missedCount: missedCount, barredCount: window + extraCount}.checkHistory(modelGenesis).ViolationCounts[RuleOverheld]
+			expected := releaseModel{missedCount: missedCount, cause: causeExclusion, barredCount: window + extraCount, excludedCount: window}.checkHistory(modelGenesis).ViolationCounts[RuleOverheld]
+			count := releaseModel{missedCount: missedCount, barredCount: window + extraCount}.checkHistory(modelGenesis).ViolationCounts[RuleOverheld]
 			if violationCount += count; count < expected {
 				t.Errorf("a wait of %d rounds after %d missed ones and the barrier has %d violations, expected at least %d", extraCount, missedCount, count, expected)
 			}
@@ -305,7 +310,7 @@ func TestBarrierExcusesNoLaterRound(t *testing.T) {
 	}
 }
 
-func TestTruncatedHistoryViolatesNoHoldRule(t *testing.T) {
+func TestTruncatedHistoryViolatesNoReleaseRule(t *testing.T) {
 	submitDuring := func(firstRound, endRound int) func(int) int {
 		return func(round int) int {
 			if round < firstRound || round >= endRound {
@@ -314,7 +319,7 @@ func TestTruncatedHistoryViolatesNoHoldRule(t *testing.T) {
 			return ledger.DefaultWriteCount
 		}
 	}
-	for name, model := range map[string]holdModel{
+	for name, model := range map[string]releaseModel{
 		"rounds after the last sample": {missedCount: 60, lastSampleRound: modelOutageRound + 62, countArrivals: submitDuring(modelOutageRound, modelOutageRound+8)},
 		"entries that are still queued": {missedCount: 60, lastRound: modelOutageRound + 72, hasOneOrderingKey: true, countArrivals: func(round int) int {
 			return submitDuring(modelOutageRound, modelOutageRound+12)(round) + submitDuring(modelOutageRound+60, modelRoundCount)(round)
@@ -329,7 +334,7 @@ func TestTruncatedHistoryViolatesNoHoldRule(t *testing.T) {
 func TestBatchesOfLargeRosterAreLimitedOnlyWhileItDrains(t *testing.T) {
 	for _, isThrottled := range []bool{false, true} {
 		for _, missedCount := range []int{0, 5, 30} {
-			report := holdModel{missedCount: missedCount, isPause: true, throttlesBatches: isThrottled}.checkHistory(largeGenesis)
+			report := releaseModel{missedCount: missedCount, isPause: true, throttlesBatches: isThrottled}.checkHistory(largeGenesis)
 			if count := report.ViolationCounts[RuleOverheld]; (count > 0) != isThrottled {
 				t.Errorf("a pause of %d rounds with throttlesBatches = %t has %d violations of %q", missedCount, isThrottled, count, RuleOverheld)
 			}
@@ -337,11 +342,11 @@ func TestBatchesOfLargeRosterAreLimitedOnlyWhileItDrains(t *testing.T) {
 	}
 }
 
-func TestHoldRuleConforms(t *testing.T) {
+func TestReleaseRuleConforms(t *testing.T) {
 	for seed := range 40 {
-		report := holdModel{missedCount: seed * 3 / 2, isPause: seed%2 == 0, seed: uint64(seed)}.checkHistory(modelGenesis)
+		report := releaseModel{missedCount: seed * 3 / 2, isPause: seed%2 == 0, seed: uint64(seed)}.checkHistory(modelGenesis)
 		if count := report.ViolationCounts[RuleUnheld] + report.ViolationCounts[RuleOverheld]; count > 0 {
-			t.Errorf("seed %d has %d violations of the hold rules", seed, count)
+			t.Errorf("seed %d has %d violations of the release rules", seed, count)
 		}
 	}
 }
