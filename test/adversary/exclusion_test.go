@@ -80,7 +80,7 @@ var aggregatorScenarios = []scenario{
 type roundRecord struct {
 	// isServed is true if the round's block has an entry of the target.
 	hasBlock, isServed bool
-	// isAccepted is the member's own belief, which controls its hold rule.
+	// isAccepted is the member's own belief, which controls its release rule.
 	isAccepted, hasAlarm bool
 }
 

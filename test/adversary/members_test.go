@@ -70,7 +70,7 @@ func startJammedCluster(t *testing.T, cellCount, roundCapacity int) (*lockstep.C
 }
 
 // The jammers destroy the tables before the allowance falls, so the first round's entries owe two
-// rounds. Most tables with jammedCellCount are damaged and repay a fifth of a round, so the hold rule
+// rounds. Most tables with jammedCellCount are damaged and repay a fifth of a round, so the release rule
 // alone can take the whole limit. Those entries get the time for one of the two rounds in addition.
 func TestJammersOnlyDelayHonestEntries(t *testing.T) {
 	t.Parallel()

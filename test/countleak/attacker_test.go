@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	maxHiddenCount = 31
-	// A class combines one of 4 states of the suspect, 5 allowances and 4 ages of the latest bad round.
-	classCount = 4 * 5 * 4
+	maxHiddenCount = 47
+	// A class combines one of 4 states of the suspect, 6 allowances and 4 ages of the latest bad round.
+	classCount = 4 * 6 * 4
 )
 
 // roundContext is the public state that the distribution of a hidden count depends on.

@@ -56,9 +56,9 @@ func TestFirstReleaseGoodputWith130Jammers(t *testing.T) {
 	newJamming(130).checkMetrics(t, getPrimitives(fullRosterSize), meanGoodput.requireAtLeast(20))
 }
 
-func TestKnownIssueThirdReleaseTableWith130Jammers(t *testing.T) {
+func TestThirdReleaseTableWith130Jammers(t *testing.T) {
 	t.Parallel()
-	testutil.ExpectFailure(t, errLimitMissed, newJamming(130).evaluateMetrics(t, getThirdReleasePrimitives(), meanGoodput.requireAtLeast(20)))
+	newJamming(130).checkMetrics(t, getThirdReleasePrimitives(), meanGoodput.requireAtLeast(20))
 }
 
 func newTablePrimitives(projectionCount, cellCount, writeCount, roundCapacity int) *primitives {

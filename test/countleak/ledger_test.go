@@ -4,18 +4,20 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"meridian.example/meridian/internal/member/private/hold"
+	"meridian.example/meridian/internal/member/private/release"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/protocol/admission"
 	"meridian.example/meridian/ledger"
 )
 
-// Rates are in entries per second, and a round lasts one second.
+// Rates are in entries per second. A round of the default parameters lasts one second.
 const (
 	fullRosterSize = 6000
 	meanRate       = 4.6
 	peakRate       = 40.0
 	busiestRate    = 4.3
+
+	worldRosterSize, worldPeakRate, worldBusiestRate = 10000, 200.0, 20.0
 )
 
 // deviation is what the attacker does to one round.
@@ -31,8 +33,6 @@ type deviation struct {
 	isStale bool
 	// excludedPercent of the members are excluded. Equal values of exclusionSeed select the same ones.
 	excludedPercent, exclusionSeed uint64
-	// hasQueuePerRound is needed in FIFO order, where a good round saves later entries than the void ones before it.
-	hasQueuePerRound bool
 }
 
 func (d *deviation) isExcluded(member int) bool {
@@ -44,45 +44,71 @@ func (d *deviation) isExcluded(member int) bool {
 	return source.Uint64()%100 < d.excludedPercent
 }
 
-// modelLedger runs the admission schedule, and the hold rule of every member that has entries.
+// The busiest ownCohortCount members are excluded singly, and the others in as many sets. That
+// varies the load more than independent exclusions do, and needs few copies of the rule.
+const ownCohortCount = 32
+
+// modelLedger runs the admission schedule, and the release rule of every member.
 type modelLedger struct {
 	*primitives
 	seed uint64
 	// Separate generators keep the arrivals equal in runs whose blocks differ.
 	arrivalGenerator, tableGenerator *rand.Rand
-	decoyOffset                      int
-	schedule                         admission.Schedule
-	tip                              ledger.Header
-	round                            uint64
-	deviation                        deviation
+	// decoyRound is the position in decoyAuthors.
+	decoyRound float64
+	schedule   admission.Schedule
+	tip        ledger.Header
+	round      uint64
+	deviation  deviation
 	// admission is in force in round.
 	admission ledger.Admission
 	// members is nil at the index of an idle member, and active lists the others.
 	members, active []*modelMember
-	// idleRules have the state of an idle member that was never excluded, or always.
-	idleRules map[bool]*hold.Rule
-	// previous is the deviation of the round of tip.
-	previous deviation
-	// onSaved, if not nil, is called for each saved single entry. Each round's submissions then
-	// have their own queue, which identifies them but is slower.
+	// present is never excluded. cohorts is empty until the first exclusion, and then replaces it for members.
+	present *cohort
+	cohorts []cohort
+	// onSaved, if not nil, is called for each saved single entry.
 	onSaved func(author int, submissionRound uint64)
 }
 
 func newModelLedger(p *primitives, seed uint64) *modelLedger {
 	l := &modelLedger{
 		primitives: p, seed: seed, arrivalGenerator: rand.New(rand.NewPCG(seed, 1)), tableGenerator: rand.New(rand.NewPCG(seed, 2)),
-		schedule: admission.NewSchedule(p.parameters), members: make([]*modelMember, p.rosterSize),
+		schedule: admission.NewSchedule(p.parameters), members: make([]*modelMember, p.rosterSize), present: p.newCohort(),
 	}
-	l.decoyOffset = l.arrivalGenerator.IntN(len(p.decoyAuthors))
-	l.idleRules = map[bool]*hold.Rule{true: hold.NewRule(l.tableGenerator, hold.State{})}
-	// StartRound draws random numbers, which must not change the tables.
-	l.idleRules[false] = hold.NewRule(rand.New(rand.NewPCG(l.tableGenerator.Uint64(), 4)), hold.State{})
+	l.decoyRound = float64(l.arrivalGenerator.IntN(len(p.decoyAuthors)))
 	return l
+}
+
+func (p *primitives) newCohort() *cohort {
+	return &cohort{Rule: release.NewRule(release.State{}, nil, ledger.Tip{Configuration: p.configuration})}
+}
+
+func (l *modelLedger) getCohort(member int) *cohort {
+	if len(l.cohorts) == 0 {
+		return l.present
+	}
+	return &l.cohorts[min(member, ownCohortCount+member%ownCohortCount)]
+}
+
+// applyExclusions follows a change of l.deviation.
+func (l *modelLedger) applyExclusions() {
+	if l.deviation.excludedPercent > 0 && len(l.cohorts) == 0 {
+		for range 2 * ownCohortCount {
+			l.cohorts = append(l.cohorts, cohort{Rule: l.present.Clone()})
+		}
+		for _, m := range l.active {
+			m.cohort = l.getCohort(m.index)
+		}
+	}
+	for index := range l.cohorts {
+		l.cohorts[index].isExcluded = l.deviation.isExcluded(index)
+	}
 }
 
 func (l *modelLedger) getMember(index int) *modelMember {
 	if l.members[index] == nil {
-		l.members[index] = newModelMember(index, l.seed<<20+l.round, l.idleRules[l.previous.isExcluded(index)].GetState())
+		l.members[index] = newModelMember(index, l.seed<<20+l.round, l.getCohort(index))
 		l.active = append(l.active, l.members[index])
 	}
 	return l.members[index]
@@ -98,7 +124,9 @@ var getZipfWeights = memoizeFunction(func(rosterSize int) (weights []float64) {
 	return weights
 })
 
-func drawPoisson(generator *rand.Rand, mean float64) (count int) {
+// drawArrivalCount returns the arrivals of one round at rate.
+func (p *primitives) drawArrivalCount(generator *rand.Rand, rate float64) (count int) {
+	mean := rate * p.parameters.RoundDuration.Seconds()
 	for sum := generator.ExpFloat64(); sum < mean; sum += generator.ExpFloat64() {
 		count++
 	}
@@ -113,23 +141,16 @@ func (l *modelLedger) startRound(d deviation) bool {
 		rate = min(rate, ledger.RateOne)
 	}
 	l.admission, l.deviation = ledger.NewAdmission(rate), d
+	l.applyExclusions()
 	return l.schedule.IsUsed(l.round)
 }
 
-// submitArrivals submits one round's entries of the Zipf authors from firstAuthor (0 or 1) on,
-// and the members' decoys.
+// submitArrivals submits one round's entries of the Zipf authors from firstAuthor (0 or 1) on.
 func (l *modelLedger) submitArrivals(rate float64, firstAuthor int) {
 	weights, first := getZipfWeights(l.rosterSize), float64(firstAuthor)
-	for range drawPoisson(l.arrivalGenerator, rate) {
+	for range l.drawArrivalCount(l.arrivalGenerator, rate) {
 		author, _ := slices.BinarySearch(weights, first+l.arrivalGenerator.Float64()*(weights[l.rosterSize-1]-first))
-		l.getMember(author).submitSingles(selectIf(l.onSaved != nil || l.deviation.hasQueuePerRound || l.schedule.IsPaced(), l.round), l.round, 1)
-	}
-	if l.schedule.IsUsed(l.round) {
-		l.decoyOffset = (l.decoyOffset + 1) % len(l.decoyAuthors)
-		for _, author := range l.decoyAuthors[l.decoyOffset] {
-			m := l.getMember(int(author))
-			m.submitEntries(&m.decoys, l.round, 1)
-		}
+		l.getMember(author).submitSingles(l.round, 1)
 	}
 }
 
@@ -141,8 +162,8 @@ const (
 // refillBatches keeps batchCount members posting batches without a break.
 func (l *modelLedger) refillBatches(batchCount int) {
 	for index := range batchCount {
-		if m := l.getMember(firstBatchAuthor + index); m.batch.queuedCount < ledger.DefaultWriteCount {
-			m.submitEntries(&m.batch, l.round, batchEntryCount)
+		if m := l.getMember((firstBatchAuthor + index) % l.rosterSize); m.listQueuedCount < l.parameters.WriteCount {
+			m.submitList(l.round, batchEntryCount)
 		}
 	}
 }
@@ -155,22 +176,39 @@ func (l *modelLedger) getAdmission() ledger.Admission {
 	return l.admission
 }
 
+// drawDecoys consumes as many rounds of decoyAuthors as the rule of the most delayed cohort asks for.
+func (l *modelLedger) drawDecoys() {
+	roundCount := l.present.GetDecoyRounds()
+	for _, c := range l.cohorts {
+		roundCount = max(roundCount, c.GetDecoyRounds())
+	}
+	for index := int(l.decoyRound); index < int(l.decoyRound+roundCount); index++ {
+		for _, author := range l.decoyAuthors[index%len(l.decoyAuthors)] {
+			l.getMember(int(author)).decoyCount++
+		}
+	}
+	l.decoyRound += roundCount
+}
+
 // sendAttempts returns the accepted attempts of the active members.
 func (l *modelLedger) sendAttempts() (entryCount, decoyCount int) {
 	limits := l.getAdmission()
+	l.present.startRound(l.round, limits)
+	for index := range l.cohorts {
+		l.cohorts[index].startRound(l.round, limits)
+	}
 	if limits.Allowance > 0 {
-		l.idleRules[false].StartRound(l.round, l.rosterSize)
+		l.drawDecoys()
 	}
 	for _, m := range l.active {
-		m.isExcluded = l.deviation.isExcluded(m.index)
-		m.sendAttempts(l.round, l.rosterSize, limits)
-		entryCount, decoyCount = entryCount+m.acceptedCount-m.decoyCount, decoyCount+m.decoyCount
+		m.sendAttempts(l.round, limits)
+		entryCount, decoyCount, m.decoyCount = entryCount+m.acceptedCount-m.decoyCount, decoyCount+m.decoyCount, 0
 	}
 	return entryCount, decoyCount
 }
 
 // finishRound certifies the round's block unless it is void, and shows it to the active
-// members and to others.
+// members and to others. The caller shows it to any cohort of its own.
 func (l *modelLedger) finishRound(realCount int, others []*modelMember) {
 	d, sampleIndex, attemptIndex := &l.deviation, l.tableGenerator.IntN(l.tableSampleCount), l.tableGenerator.IntN(1<<20)
 	if d.isPaused || d.isCancelled {
@@ -186,15 +224,17 @@ func (l *modelLedger) finishRound(realCount int, others []*modelMember) {
 	}
 	l.tip.SetRate(l.schedule.ComputeRate(l.parameters, l.round, peeled.state))
 	l.schedule.NameRounds(&l.tip, l.parameters.RoundDuration, admission.Request{Gap: d.gap, LeadRounds: 2})
-	l.schedule, l.previous = l.schedule.Append(&l.tip), *d
-	l.idleRules[false].ObserveBlock(&l.tip, d.getParticipation(false), &l.parameters)
-	l.idleRules[true].ObserveBlock(&l.tip, d.getParticipation(d.excludedPercent > 0), &l.parameters)
+	l.schedule = l.schedule.Append(&l.tip)
+	l.present.observeBlock(l)
+	for index := range l.cohorts {
+		l.cohorts[index].observeBlock(l)
+	}
 	isNextAttemptSaved := func() bool {
 		attemptIndex++
 		return len(peeled.isSaved) > 0 && peeled.isSaved[attemptIndex%len(peeled.isSaved)]
 	}
 	l.active = slices.DeleteFunc(l.active, func(m *modelMember) bool {
-		m.observeBlock(l, isNextAttemptSaved)
+		m.endAttempts(l, isNextAttemptSaved)
 		if m.isIdle() {
 			l.members[m.index] = nil
 		}
@@ -203,6 +243,6 @@ func (l *modelLedger) finishRound(realCount int, others []*modelMember) {
 	firstIndex := attemptIndex
 	for _, m := range others {
 		attemptIndex = firstIndex // they belong to different variants
-		m.observeBlock(l, isNextAttemptSaved)
+		m.endAttempts(l, isNextAttemptSaved)
 	}
 }

@@ -4,142 +4,133 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"meridian.example/meridian/internal/member/private/hold"
+	"meridian.example/meridian/internal/member/private/release"
 	"meridian.example/meridian/ledger"
 )
 
-const (
-	batchQueueID hold.QueueID = hold.DecoyQueue + 1 + iota
-	firstSingleQueueID
-)
+// cohort is the members that have the same outcomes, and so the same state of the release rule.
+type cohort struct {
+	*release.Rule
+	// isCut members send nothing. The shares of isExcluded members are sent, but not accepted.
+	isCut, isExcluded bool
+}
 
-// entryQueue counts the entries of one queue of the hold rule. Unlike an ordering key, it may
-// have many entries in flight, which is the worst case for the load.
-type entryQueue struct {
-	id hold.QueueID
-	// Of the queued entries, sentCount are in flight, and latestCount in the current round.
-	queuedCount, sentCount, latestCount int32
+func (c *cohort) startRound(round uint64, admission ledger.Admission) {
+	if !c.isCut && admission.Allowance > 0 {
+		c.StartRound(round)
+	}
+}
+
+func (c *cohort) observeBlock(l *modelLedger) {
+	participation := release.ParticipationAccepted
+	if c.isCut || c.isExcluded {
+		participation = release.ParticipationMissed
+	}
+	c.ObserveBlock(&l.tip, l.configuration, participation)
+}
+
+// modelEntry is a single submission. Unlike entries with an ordering key, many can be in
+// flight at once, which is the worst case for the load.
+type modelEntry struct {
+	position release.Position
+	// sentRound is 0 unless the entry is in flight.
+	submissionRound, sentRound uint32
 }
 
 // modelMember is the writer without its outbox and its encryption.
 type modelMember struct {
-	index         int
-	source        rand.PCG
-	rule          *hold.Rule
-	singles       []entryQueue // oldest first
-	batch, decoys entryQueue
-	// isCut members send nothing. The shares of isExcluded members are sent, but not accepted.
-	isCut, isExcluded bool
+	*cohort
+	index      int
+	source     rand.PCG
+	extraPhase float64
+	singles    []modelEntry // oldest first
+	// The member has one list. Of its queued entries, listSentCount are in flight, and listLatestCount in the current round.
+	listPosition                                    release.Position
+	listQueuedCount, listSentCount, listLatestCount int
 	// acceptedCount is the member's part of the current round's real count, decoyCount included.
+	// Until sendAttempts, decoyCount is the number of decoys that it has drawn.
 	acceptedCount, decoyCount int
 }
 
-func newModelMember(index int, seed uint64, state hold.State) *modelMember {
-	m := &modelMember{index: index, batch: entryQueue{id: batchQueueID}}
+func newModelMember(index int, seed uint64, c *cohort) *modelMember {
+	m := &modelMember{cohort: c, index: index}
 	m.source.Seed(seed, uint64(index))
-	m.rule = hold.NewRule(rand.New(&m.source), state)
+	m.extraPhase = float64(m.source.Uint64()>>11) / (1 << 53)
 	return m
 }
 
-func (m *modelMember) submitEntries(q *entryQueue, round uint64, count int) {
-	m.rule.AddEntries(hold.Arrival{Queue: q.id, Round: round, Count: count, IsBatch: q.id == batchQueueID})
-	q.queuedCount += int32(count)
+// submitList adds to the member's list. A list that follows another without a break is the same one.
+func (m *modelMember) submitList(round uint64, count int) {
+	if m.listQueuedCount == 0 {
+		m.listPosition = release.NewPosition(round, m.source.Uint64())
+	}
+	m.listQueuedCount += count
 }
 
-// submitSingles starts a queue if key is higher than the last one, or if that queue's attempts
-// of a void round are in flight: the rule expects a queue's entries to be saved in order.
-func (m *modelMember) submitSingles(key, round uint64, count int) {
-	var last entryQueue
-	if len(m.singles) > 0 {
-		last = m.singles[len(m.singles)-1]
-	}
-	if id := firstSingleQueueID + hold.QueueID(key); id > last.id || last.sentCount > 0 {
-		m.singles = append(m.singles, entryQueue{id: max(id, last.id+1)})
-	}
-	m.submitEntries(&m.singles[len(m.singles)-1], round, count)
-}
-
-func (m *modelMember) removeEntries(q *entryQueue, count int) {
-	if count > 0 {
-		m.rule.RemoveEntries(q.id, count)
-		q.queuedCount -= int32(count)
+func (m *modelMember) submitSingles(round uint64, count int) {
+	for range count {
+		m.singles = append(m.singles, modelEntry{position: release.NewPosition(round, m.source.Uint64()), submissionRound: uint32(round)})
 	}
 }
 
-func (m *modelMember) countReady(q *entryQueue) int {
-	if q.queuedCount == 0 {
-		return 0
+func (m *modelMember) yieldUnsentPositions(yield func(*release.Position) bool) {
+	for index := range m.singles {
+		if e := &m.singles[index]; e.sentRound == 0 && !yield(&e.position) {
+			return
+		}
 	}
-	return max(0, m.rule.CountReady(q.id)-int(q.sentCount))
 }
 
-func (q *entryQueue) sendEntries(count int) {
-	q.latestCount, q.sentCount = int32(count), q.sentCount+int32(count)
-}
-
-// sendAttempts sets acceptedCount. The entries stay in flight until the next block.
-func (m *modelMember) sendAttempts(round uint64, rosterSize int, admission ledger.Admission) {
-	m.acceptedCount, m.decoyCount = 0, 0
+// sendAttempts sets acceptedCount and decoyCount. The entries stay in flight until the next block.
+func (m *modelMember) sendAttempts(round uint64, admission ledger.Admission) {
+	drawnDecoyCount := m.decoyCount
+	m.acceptedCount, m.decoyCount, m.listLatestCount = 0, 0, 0
 	if m.isCut || admission.Allowance == 0 {
 		return
 	}
-	m.rule.StartRound(round, rosterSize)
-	writeCount, readyCount := selectIf(m.source.Uint64()%ledger.ProbabilityOne < uint64(admission.Probability), int(admission.Allowance)), 0
-	readyCounts := make([]int, 0, ledger.DefaultWriteCount)
-	for index := 0; index < len(m.singles) && readyCount < writeCount; index++ {
-		readyCounts = append(readyCounts, m.countReady(&m.singles[index]))
-		readyCount += readyCounts[index]
+	if m.HasBacklog() {
+		m.ReleaseOldestFirst(m.yieldUnsentPositions, m.HasExtraRelease(m.extraPhase))
 	}
-	singleCount, batchCount := m.rule.DivideWrites(writeCount, readyCount, m.countReady(&m.batch))
-	decoyCount := m.countReady(&m.decoys)
+	writeCount := selectIf(m.source.Uint64()%ledger.ProbabilityOne < uint64(admission.Probability), int(admission.Allowance))
+	released := make([]*modelEntry, 0, ledger.MaxWriteCount)
+	for index := 0; index < len(m.singles) && len(released) < writeCount; index++ {
+		if e := &m.singles[index]; e.sentRound == 0 {
+			if !m.IsReleased(e.position) {
+				break
+			}
+			released = append(released, e)
+		}
+	}
+	singleCount := len(released)
+	if m.listQueuedCount > m.listSentCount && m.IsReleased(m.listPosition) {
+		singleCount, m.listLatestCount = m.DivideWrites(writeCount, singleCount, m.listQueuedCount-m.listSentCount)
+		m.listSentCount += m.listLatestCount
+	}
+	for _, e := range released[:singleCount] {
+		e.sentRound = uint32(round)
+	}
 	if !m.isExcluded {
-		m.acceptedCount = min(writeCount, singleCount+batchCount+decoyCount)
-		m.decoyCount = m.acceptedCount - singleCount - batchCount
+		m.acceptedCount = min(writeCount, singleCount+m.listLatestCount+drawnDecoyCount)
+		m.decoyCount = m.acceptedCount - singleCount - m.listLatestCount
 	}
-	m.removeEntries(&m.decoys, decoyCount)
-	m.batch.sendEntries(batchCount)
+}
+
+// endAttempts follows the latest block of l.
+func (m *modelMember) endAttempts(l *modelLedger, isNextAttemptSaved func() bool) {
+	for range selectIf(m.acceptedCount > 0, m.listLatestCount) {
+		m.listQueuedCount -= selectIf(isNextAttemptSaved(), 1)
+	}
+	m.singles = slices.DeleteFunc(m.singles, func(e modelEntry) bool {
+		isSaved := uint64(e.sentRound) == l.round && m.acceptedCount > 0 && isNextAttemptSaved()
+		if isSaved && l.onSaved != nil {
+			l.onSaved(m.index, uint64(e.submissionRound))
+		}
+		return isSaved
+	})
 	for index := range m.singles {
-		count := 0
-		if singleCount > 0 {
-			count = min(singleCount, readyCounts[index])
-		}
-		m.singles[index].sendEntries(count)
-		singleCount -= count
+		m.singles[index].sentRound = 0
 	}
+	m.listSentCount = 0
 }
 
-// observeBlock ends the attempts in flight, and counts the latest block of l.
-func (m *modelMember) observeBlock(l *modelLedger, isNextAttemptSaved func() bool) {
-	endAttempts := func(q *entryQueue) (savedCount int) {
-		for range selectIf(m.acceptedCount > 0, q.latestCount) {
-			savedCount += selectIf(isNextAttemptSaved(), 1)
-		}
-		m.removeEntries(q, savedCount)
-		q.sentCount = 0
-		return savedCount
-	}
-	endAttempts(&m.batch)
-	for index := range m.singles {
-		for range selectIf(l.onSaved != nil, endAttempts(&m.singles[index])) {
-			l.onSaved(m.index, m.singles[index].getKey())
-		}
-	}
-	m.singles = slices.DeleteFunc(m.singles, func(q entryQueue) bool { return q.queuedCount == 0 })
-	m.rule.ObserveBlock(&l.tip, l.deviation.getParticipation(m.isCut || m.isExcluded), &l.parameters)
-}
-
-func (q *entryQueue) getKey() uint64 { return uint64(q.id - firstSingleQueueID) }
-
-func (m *modelMember) isIdle() bool {
-	return len(m.singles) == 0 && m.batch.queuedCount+m.decoys.queuedCount == 0
-}
-
-func (d *deviation) getParticipation(isMissed bool) hold.Participation {
-	if isMissed {
-		return hold.ParticipationMissed
-	}
-	if d.isStale {
-		return hold.ParticipationStale
-	}
-	return hold.ParticipationAccepted
-}
+func (m *modelMember) isIdle() bool { return len(m.singles)+m.listQueuedCount == 0 }

@@ -15,7 +15,7 @@ func TestTablesLeaveRoomForFourColluders(t *testing.T) {
 	// These outages put all members in FIFO order.
 	newRepeatedPauses := func(roundCount uint64, gap ledger.Gap) strategy {
 		return newCutStrategy("repeated pauses", roundCount, func(elapsed uint64) deviation {
-			return deviation{gap: gap, isCancelled: elapsed%12 < 5, hasQueuePerRound: true}
+			return deviation{gap: gap, isCancelled: elapsed%12 < 5}
 		})
 	}
 	full := getPrimitives(fullRosterSize)
@@ -34,7 +34,7 @@ func TestTablesLeaveRoomForFourColluders(t *testing.T) {
 		experiments["gap "+gap.String()] = experiment{full, newCutStrategy("gap", 2*pauseRoundCount, func(uint64) deviation { return deviation{gap: gap} }), peakLoad}
 	}
 	experiments["changing gap"] = experiment{full, newCutStrategy("changing gap", cutRoundCount, func(elapsed uint64) deviation {
-		return deviation{gap: ledger.Gap(elapsed / 12 * 5 % 7), isCancelled: elapsed%24 == 11, hasQueuePerRound: true}
+		return deviation{gap: ledger.Gap(elapsed / 12 * 5 % 7), isCancelled: elapsed%24 == 11}
 	}), peakLoad}
 	for name, e := range experiments {
 		t.Run(name, func(t *testing.T) {

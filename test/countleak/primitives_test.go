@@ -10,9 +10,10 @@ import (
 
 	"meridian.example/meridian/internal/crypto/attempt"
 	"meridian.example/meridian/internal/crypto/cell"
-	"meridian.example/meridian/internal/member/private/hold"
+	"meridian.example/meridian/internal/member/private/release"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/protocol/admission"
+	"meridian.example/meridian/internal/protocol/sizing"
 	"meridian.example/meridian/internal/protocol/submission"
 	"meridian.example/meridian/ledger"
 )
@@ -20,8 +21,9 @@ import (
 // primitives caches results of the production code that is too slow to run in every
 // simulated round. It is safe for concurrent use.
 type primitives struct {
-	parameters ledger.Parameters
-	rosterSize int
+	parameters    ledger.Parameters
+	rosterSize    int
+	configuration *ledger.Configuration
 	// lacksPadding is a planted bug.
 	lacksPadding bool
 	// tableSampleCount is the number of distinct tables of one tableShape.
@@ -45,14 +47,22 @@ func memoizeFunction[K comparable, V any](compute func(K) V) func(K) V {
 func newPrimitives(parameters ledger.Parameters, rosterSize int) *primitives {
 	return &primitives{
 		parameters: parameters, rosterSize: rosterSize, tableSampleCount: min(16+*trialCount, 256),
-		decoyAuthors: drawDecoyAuthors(rosterSize, 4000+1000**trialCount),
-		getTable:     memoizeFunction(func(shape tableShape) *peeledTable { return peelTable(parameters, shape) }),
+		configuration: &ledger.Configuration{Parameters: parameters, Members: make([]ledger.Member, rosterSize)},
+		decoyAuthors:  getDecoyAuthors(rosterSize),
+		getTable:      memoizeFunction(func(shape tableShape) *peeledTable { return peelTable(parameters, shape) }),
 	}
 }
 
 var getPrimitives = memoizeFunction(func(rosterSize int) *primitives {
 	return newPrimitives(ledger.DefaultParameters().WithRosterSize(rosterSize), rosterSize)
 })
+
+// getDerivedPrimitives has the round and the table that operators get for a peak and a busiest member, per second.
+func getDerivedPrimitives(rosterSize int, peakRate, memberRate float64) *primitives {
+	return newPrimitives(must.Get(sizing.Derive(sizing.Load{PeakRate: peakRate, MemberRate: memberRate}, ledger.DefaultParameters())), rosterSize)
+}
+
+var getWorldPrimitives = sync.OnceValue(func() *primitives { return getDerivedPrimitives(worldRosterSize, worldPeakRate, worldBusiestRate) })
 
 // getThirdReleasePrimitives has the table that an upgraded ledger keeps until its operators change it.
 var getThirdReleasePrimitives = sync.OnceValue(func() *primitives { return newTablePrimitives(3, 128, 8, 170) })
@@ -172,16 +182,16 @@ func peelTable(parameters ledger.Parameters, shape tableShape) *peeledTable {
 	return peeled
 }
 
-// drawDecoyAuthors runs at most 300 decoy sources: their total does not depend on the roster size.
-func drawDecoyAuthors(rosterSize, roundCount int) [][]uint16 {
-	authors, sourceCount := make([][]uint16, roundCount), min(rosterSize, 300)
+// getDecoyAuthors runs at most 300 decoy sources: their total does not depend on the roster size.
+var getDecoyAuthors = memoizeFunction(func(rosterSize int) [][]uint16 {
+	authors, sourceCount := make([][]uint16, 20000+200**trialCount), min(rosterSize, 300)
 	for index := range sourceCount {
-		source := hold.NewDecoySource(rand.New(rand.NewPCG(uint64(index), 0)))
+		source := release.NewDecoySource(rand.New(rand.NewPCG(uint64(index), 0)))
 		for round := range authors {
-			for range source.DrawCount(sourceCount) {
+			for range source.DrawCount(sourceCount, 1) {
 				authors[round] = append(authors[round], uint16((rosterSize-sourceCount)/2+index))
 			}
 		}
 	}
 	return authors
-}
+})

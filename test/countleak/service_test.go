@@ -53,7 +53,7 @@ func (w *workload) runLedger(p *primitives, seed uint64) *serviceResult {
 		l.deviation.isCancelled = hasFault && l.round < attackRound+w.voidRoundCount
 		l.submitArrivals(cmp.Or(selectIf(l.round >= attackRound, w.laterRate), w.rate), 0)
 		for index := range selectIf(l.round == attackRound, w.burstMemberCount) {
-			l.getMember(p.rosterSize-1-index).submitSingles(l.round, l.round, w.burstSize)
+			l.getMember(p.rosterSize-1-index).submitSingles(l.round, w.burstSize)
 		}
 		l.refillBatches(w.batchCount)
 		if !isUsed {
@@ -76,10 +76,8 @@ func (w *workload) runLedger(p *primitives, seed uint64) *serviceResult {
 	}
 	l.round++
 	for _, m := range l.active {
-		for _, q := range m.singles {
-			for range q.queuedCount {
-				l.onSaved(m.index, q.getKey())
-			}
+		for _, e := range m.singles {
+			l.onSaved(m.index, uint64(e.submissionRound))
 		}
 	}
 	return r
@@ -211,7 +209,7 @@ func TestServiceUnderAGap(t *testing.T) {
 }
 
 func checkServiceUnderAGap(t *testing.T, p *primitives) {
-	for _, l := range []load{{name: "peak", rate: peakRate}, {"peak with batches", peakRate, 3}} {
+	for _, l := range []load{{name: "peak", rate: peakRate}, {name: "peak with batches", rate: peakRate, batchCount: 3}} {
 		t.Run(l.name, func(t *testing.T) {
 			w := workload{load: l, fault: deviation{gap: 2}, voidRoundCount: 6, faultRoundCount: 120, roundCount: 300}
 			results, end := w.runSeeds(p), w.getFaultEnd()

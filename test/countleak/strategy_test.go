@@ -6,9 +6,17 @@ type load struct {
 	name       string
 	rate       float64
 	batchCount int
+	// busiestRate is the part of rate that an attacker's target can have.
+	busiestRate float64
 }
 
-var meanLoad, peakLoad = load{"mean", meanRate, 0}, load{"peak", peakRate, 3}
+var (
+	meanLoad, peakLoad = load{"mean", meanRate, 0, busiestRate}, load{"peak", peakRate, 3, busiestRate}
+	worldLoad          = load{"world", worldPeakRate, 3, worldBusiestRate}
+)
+
+// listTargetRates returns the rates of a quiet member, a moderate one and the busiest.
+func (l load) listTargetRates() []float64 { return []float64{0.1, 0.5, l.busiestRate} }
 
 const (
 	attackRound     = 10
@@ -82,7 +90,6 @@ var (
 		newCutStrategy("spoiled tables", cutRoundCount, func(elapsed uint64) deviation {
 			return deviation{corruption: selectIf(elapsed < pauseRoundCount || elapsed%20 == 0, corruption{cellPercent: 100})}
 		}),
-		// One or two void rounds count as a failover, which neither lowers the rate nor adds debt.
 		newCutStrategy("cancelled tables", cutRoundCount, func(elapsed uint64) deviation {
 			return deviation{isCancelled: elapsed%10 <= elapsed/10%3}
 		}),

@@ -18,8 +18,6 @@ var (
 )
 
 var (
-	targetRates = []float64{0.1, 0.5, busiestRate}
-
 	oneGroup      = coalition{name: "group", groupCount: 1}
 	rival         = coalition{name: "rival", memberCount: 1, isProbing: true}
 	fourColluders = coalition{name: "group+4", groupCount: 1, memberCount: 4, isProbing: true}
@@ -123,7 +121,7 @@ func checkPlantedLeak(t *testing.T, e experiment, pairCount int, coalitions []co
 // reportCells logs and returns the cells of e.
 func reportCells(t *testing.T, e experiment, pairCount int, coalitions []coalition) []measurement {
 	t.Helper()
-	cells := e.measureCells(pairCount, coalitions, targetRates)
+	cells := e.measureCells(pairCount, coalitions, e.load.listTargetRates())
 	for _, c := range cells {
 		t.Log(c)
 	}
@@ -140,7 +138,7 @@ func TestOneGroupObservesNoDifference(t *testing.T) {
 func checkOneGroupObservesNoDifference(t *testing.T, p *primitives) {
 	runExperiments(t, p, singleStrategies, bothLoads, func(t *testing.T, e experiment) {
 		e.strategy.roundCount = min(e.strategy.roundCount, 200)
-		for _, c := range e.measureCells(3, []coalition{oneGroup}, targetRates) {
+		for _, c := range e.measureCells(3, []coalition{oneGroup}, e.load.listTargetRates()) {
 			if c.overflowCount > 0 || c.auc.value != 0.5 {
 				t.Errorf("%v, expected an AUC of 0.5 and no overflow", c)
 			}
@@ -175,7 +173,7 @@ func TestTargets(t *testing.T) {
 func checkTargets(t *testing.T, p *primitives) {
 	runExperiments(t, p, singleStrategies, bothLoads, func(t *testing.T, e experiment) {
 		for _, c := range reportCells(t, e, *trialCount, targetCoalitions) {
-			limit := maxAUCs[c.coalition][slices.Index(targetRates, c.targetRate)]
+			limit := maxAUCs[c.coalition][slices.Index(e.load.listTargetRates(), c.targetRate)]
 			if min(1, c.auc.value+c.auc.margin) > limit || c.coalition == oneGroup && c.tenOutageAUC.value+c.tenOutageAUC.margin > limit {
 				t.Errorf("%s at %.1f/s: expected confidence intervals below %.2f", c.name, c.targetRate, limit)
 			}

@@ -4,8 +4,6 @@ import (
 	"math/bits"
 	"math/rand/v2"
 	"slices"
-
-	"meridian.example/meridian/internal/member/private/hold"
 )
 
 // coalition lists the attacker's parties. It always controls the network.
@@ -67,7 +65,7 @@ type experiment struct {
 }
 
 // target is the member that the attacker looks for. filler is a member that posts the rest
-// of busiestRate, so that the load does not depend on the target's rate.
+// of the load's busiestRate, so that the load does not depend on the target's rate.
 type target struct {
 	rate           float64
 	isSuspect      bool
@@ -75,12 +73,12 @@ type target struct {
 	member, filler *modelMember
 }
 
-func (t *target) submitArrivals(round uint64) {
+func (t *target) submitArrivals(e *experiment, round uint64) {
 	if t.rate == 0 && round == attackRound {
-		t.member.submitEntries(&t.member.batch, round, batchEntryCount)
+		t.member.submitList(round, batchEntryCount)
 	}
-	t.member.submitSingles(0, round, drawPoisson(t.generator, t.rate))
-	t.filler.submitSingles(0, round, drawPoisson(t.generator, busiestRate-t.rate))
+	t.member.submitSingles(round, e.drawArrivalCount(t.generator, t.rate))
+	t.filler.submitSingles(round, e.drawArrivalCount(t.generator, e.load.busiestRate-t.rate))
 }
 
 // variantRun is a variant in progress.
@@ -105,11 +103,14 @@ func (e *experiment) runTrial(seed uint64, variants []variant) []transcript {
 }
 
 // startRuns resets runs, and returns their distinct targets and the members of those.
-func startRuns(seed uint64, runs []variantRun) (targets []*target, members []*modelMember) {
+func startRuns(l *modelLedger, suspect *cohort, runs []variantRun) (targets []*target, members []*modelMember) {
 	for index, run := range runs {
 		targetIndex := slices.IndexFunc(targets, func(t *target) bool { return t.rate == run.targetRate && t.isSuspect == run.isSuspect })
 		if targetIndex < 0 {
-			t := &target{run.targetRate, run.isSuspect, rand.New(rand.NewPCG(seed, 3)), newModelMember(4, seed, hold.State{}), newModelMember(5, seed, hold.State{})}
+			t := &target{run.targetRate, run.isSuspect, rand.New(rand.NewPCG(l.seed, 3)), newModelMember(4, l.seed, l.present), newModelMember(5, l.seed, l.present)}
+			if run.isSuspect {
+				t.member.cohort = suspect
+			}
 			targetIndex, targets, members = len(targets), append(targets, t), append(members, t.member, t.filler)
 		}
 		runs[index].target, *run.transcript = targets[targetIndex], transcript{observations: run.observations[:0]}
@@ -119,24 +120,25 @@ func startRuns(seed uint64, runs []variantRun) (targets []*target, members []*mo
 
 // runSharedLedger completes runs[0] and all runs with the same overflows, and returns the others.
 func (e *experiment) runSharedLedger(seed uint64, runs []variantRun) (diverged []variantRun) {
-	l := newModelLedger(e.primitives, seed)
-	targets, members := startRuns(seed, runs)
+	l, suspect := newModelLedger(e.primitives, seed), e.newCohort()
+	targets, members := startRuns(l, suspect, runs)
 	var history publicHistory
 	for l.round < e.strategy.roundCount {
 		d := e.strategy.getDeviation(seed, l.round+1)
 		isUsed := l.startRound(d)
-		l.submitArrivals(e.load.rate-busiestRate, 1)
+		l.submitArrivals(e.load.rate-e.load.busiestRate, 1)
 		l.refillBatches(e.load.batchCount)
 		for _, t := range targets {
-			t.submitArrivals(l.round)
-			t.member.isCut, t.member.isExcluded = t.isSuspect && d.isSuspectCut, t.isSuspect && d.isSuspectExcluded
+			t.submitArrivals(e, l.round)
 		}
 		if !isUsed {
 			continue
 		}
 		entryCount, decoyCount := l.sendAttempts()
+		suspect.isCut, suspect.isExcluded = d.isSuspectCut, d.isSuspectExcluded
+		suspect.startRound(l.round, l.getAdmission())
 		for _, m := range members {
-			m.sendAttempts(l.round, l.rosterSize, l.getAdmission())
+			m.sendAttempts(l.round, l.getAdmission())
 		}
 		context, sharedCount := history.computeContext(l), -1
 		runs = slices.DeleteFunc(runs, func(run variantRun) bool {
@@ -164,7 +166,9 @@ func (e *experiment) runSharedLedger(seed uint64, runs []variantRun) (diverged [
 			}
 			return isUnused
 		})
-		l.finishRound(sharedCount, members)
+		if l.finishRound(sharedCount, members); l.tip.Round == l.round {
+			suspect.observeBlock(l)
+		}
 	}
 	return diverged
 }
@@ -172,11 +176,12 @@ func (e *experiment) runSharedLedger(seed uint64, runs []variantRun) (diverged [
 func (v *variant) observeRound(l *modelLedger, context roundContext, knownCount, hiddenCount int) observation {
 	if v.isProbing {
 		// The threshold lies between the medians of hiddenCount with and without the target.
-		allowance, targetCount := int(l.admission.Allowance), int(v.targetRate)*int(min(2, l.round-l.schedule.FindPreviousRound(l.round)))
+		carriedRounds := max(l.present.GetDecoyRounds(), float64(min(2, l.round-l.schedule.FindPreviousRound(l.round))))
+		allowance, targetCount := int(l.admission.Allowance), int(v.targetRate*l.parameters.RoundDuration.Seconds()*carriedRounds)
 		if v.targetRate == 0 {
 			targetCount = allowance
 		}
-		threshold := 2 + min(targetCount, allowance)/2
+		threshold := int(2.5*l.present.GetDecoyRounds()) + min(targetCount, allowance)/2
 		knownCount += min(max(0, l.parameters.GetAttemptCount()-threshold-knownCount), v.memberCount*allowance)
 	}
 	return observation{

@@ -27,7 +27,7 @@ func (d *deployment) findAggregator(group string) (aggregator *node) {
 
 func TestRosterMoreThanDoublesInTwoChanges(t *testing.T) {
 	testutil.SkipIfShort(t)
-	// Under a stride, the hold rule needs minutes to release the entry that was queued while pending.
+	// Under a stride, the release rule needs minutes to release the entry that was queued while pending.
 	scaledDuration := testutil.ScaleRoundDuration(t, roundDuration, 2*roundDuration)
 	t.Parallel()
 	d := createDeploymentWith(t, executable, scaledDuration)

@@ -276,11 +276,11 @@ func TestCheckLongBarrier(t *testing.T) {
 		model    releaseModel
 		expected Rule
 	}{
-		"time is held in the barrier":   {releaseModel{missedCount: 31, cause: causeFreeze, barredCount: 16}, ""},
-		"time is released in the barrier":   {releaseModel{missedCount: 31, cause: causeFreeze, barredCount: 16, creditsBarrier: true}, RuleUnheld},
-		"late barrier":                {releaseModel{missedCount: 16, cause: causeFreeze, barredCount: 16, unbarredCount: 3}, RuleUnheld},
-		"barrier after an exclusion":  {releaseModel{missedCount: 20, cause: causeExclusion, barredCount: 16}, RuleOverheld},
-		"barrier after a short break": {releaseModel{missedCount: 15, cause: causeFreeze, barredCount: 16}, RuleOverheld},
+		"time is held in the barrier":     {releaseModel{missedCount: 31, cause: causeFreeze, barredCount: 16}, ""},
+		"time is released in the barrier": {releaseModel{missedCount: 31, cause: causeFreeze, barredCount: 16, creditsBarrier: true}, RuleUnheld},
+		"late barrier":                    {releaseModel{missedCount: 16, cause: causeFreeze, barredCount: 16, unbarredCount: 3}, RuleUnheld},
+		"barrier after an exclusion":      {releaseModel{missedCount: 20, cause: causeExclusion, barredCount: 16}, RuleOverheld},
+		"barrier after a short break":     {releaseModel{missedCount: 15, cause: causeFreeze, barredCount: 16}, RuleOverheld},
 	} {
 		report := test.model.checkHistory(genesis)
 		for _, rule := range []Rule{RuleUnheld, RuleOverheld} {
