@@ -33,7 +33,7 @@ The third also covers a running node that misses the last block, and a stand-alo
 
 The bit, the probe and the switch depend on a file that the member's operator installs, on alerts and on the chain. Two things could still have shown the outbox:
 
-- A probe's packets are not shaped. The private process is paused while it runs, as for a dial. The wire test does not cover a probe.
+- A probe's packets are not shaped. The private process is paused while it runs, as for a dial. It therefore runs only [outside the attempt window](protocol-4-review-authorship.md#findings). The wire test does not cover a probe.
 - The marker's sync shares the disk with the outbox. It therefore runs during the fixed 2 s in which a member stops, not before or after them.
 
 ## Results

@@ -35,5 +35,6 @@ func (m *Member) watchUpgrade(options MemberOptions) error {
 	return upgrade.Watch(m.ctx, &upgrade.Node{
 		DataDirectory: options.DataDirectory, Keyring: options.Keyring, BootstrapAddresses: options.BootstrapAddresses, Logger: options.Logger,
 		GetTip: m.GetVerifiedTip, CountVersionMismatches: m.host.CountVersionMismatches, SetStaged: m.SetUpgradeStaged, PauseForDials: m.host.PauseForDials,
+		CanSendAttempts: m.CanSendAttempts,
 	})
 }

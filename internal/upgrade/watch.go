@@ -18,6 +18,8 @@ const (
 	// A probe's timeout doubles after each failure. The next one starts after probeDelayFactor times that timeout.
 	minProbeTimeout, maxProbeTimeout = 2 * time.Second, 16 * time.Second
 	probeDelayFactor                 = 2
+	// resumeInterval is how soon a probe ends once the member can send attempts again.
+	resumeInterval = 5 * time.Millisecond
 )
 
 // Node is a running server or member. Nothing in it may depend on an outbox.
@@ -34,6 +36,9 @@ type Node struct {
 	SetStaged func(isStaged bool)
 	// PauseForDials, if not nil, pauses the work that could shift a probe's packets, until resume or timeout.
 	PauseForDials func(timeout time.Duration) (resume func())
+	// CanSendAttempts, if not nil, reports whether the member's shares can carry entries. No probe runs
+	// then: its pause would make them accepted and empty, for as long as the sender of a forged refusal likes.
+	CanSendAttempts func() bool
 }
 
 type watcher struct {
@@ -82,7 +87,7 @@ func (w *watcher) isSwitchDue(ctx context.Context) bool {
 		return w.isStaged
 	}
 	count := w.CountVersionMismatches()
-	if !w.isStaged || count == w.mismatchCount || time.Now().Before(w.nextProbeTime) {
+	if !w.isStaged || count == w.mismatchCount || time.Now().Before(w.nextProbeTime) || w.canSendAttempts() {
 		return false
 	}
 	w.mismatchCount = count
@@ -116,10 +121,21 @@ func (w *watcher) probe(ctx context.Context) bool {
 	}
 	ctx, cancel := context.WithTimeout(ctx, w.probeTimeout)
 	defer cancel()
+	go w.cancelOnceWritable(ctx, cancel)
 	err := runProbe(ctx, w.path, w.Node)
 	if err != nil {
 		w.Logger.Warn("servers refuse this protocol, but the staged executable has found no change that names its own", "error", err)
 		w.nextProbeTime, w.probeTimeout = time.Now().Add(probeDelayFactor*w.probeTimeout), min(2*w.probeTimeout, maxProbeTimeout)
 	}
 	return err == nil
+}
+
+func (w *watcher) canSendAttempts() bool { return w.CanSendAttempts != nil && w.CanSendAttempts() }
+
+// cancelOnceWritable calls cancel when canSendAttempts holds, unless ctx ends first.
+func (w *watcher) cancelOnceWritable(ctx context.Context, cancel func()) {
+	defer cancel()
+	for ctx.Err() == nil && !w.canSendAttempts() {
+		time.Sleep(resumeInterval)
+	}
 }
