@@ -142,6 +142,9 @@ type Clock interface {
 	WallTime() time.Time
 }
 
+// MaxDialPause is how long a Dial can pause the private work of a member without interruption.
+const MaxDialPause = 150 * time.Millisecond
+
 // Host is the environment of one node.
 type Host interface {
 	Clock

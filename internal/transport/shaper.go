@@ -22,7 +22,7 @@ const (
 	// Other work pauses from the request until the handshake ends, or for maxDialPause.
 	dialLead     = 15 * time.Millisecond
 	dialRange    = 10 * time.Millisecond
-	maxDialPause = 150 * time.Millisecond
+	maxDialPause = node.MaxDialPause
 	// After that pause, a handshake writes only at a multiple of handshakeInterval plus a random time
 	// below minWriteGapRange. Other work pauses from dialLead before that multiple until writeMargin after it.
 	handshakeInterval = 100 * time.Millisecond

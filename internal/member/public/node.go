@@ -60,6 +60,7 @@ type Node struct {
 	links    *links
 	sender   *sender
 	activity activityLog
+	dials    *dialRecorder
 	// fetcher gets the blocks above the tip, and backfiller those below it.
 	fetcher    *catchup.Fetcher
 	backfiller *gapFetcher
@@ -93,7 +94,10 @@ func Open(options Options) (*Node, error) {
 	if len(options.Keys) == 0 {
 		return nil, errors.New("key_file holds no signing key")
 	}
+	dials := &dialRecorder{Host: options.Host}
+	options.Host = dials
 	n := newNode(options)
+	n.dials = dials
 	if err := binary.Read(options.Random, binary.BigEndian, &n.sender.incarnation); err != nil {
 		return nil, fmt.Errorf("draw the incarnation: %w", err)
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"time"
 
 	"meridian.example/meridian/internal/crypto/attempt"
 	"meridian.example/meridian/internal/protocol"
@@ -33,6 +34,9 @@ type sessionKeys struct {
 	// changeCount is the number of changes of selected within its round. isFinal is from the latest selectKeys.
 	changeCount int
 	isFinal     bool
+	// changeTime is the monotonic time of the latest frame that changed the keys of changedRound.
+	changeTime   time.Duration
+	changedRound attempt.Round
 }
 
 func (c *connection) handleSessionKeys(body []byte) error {
@@ -47,6 +51,9 @@ func (c *connection) handleSessionKeys(body []byte) error {
 	}
 	k.newer[c.group] = keys
 	changesView := !k.isFinal && k.changeCount < maxKeyChangeCount && k.findBestKeys(k.selected.round) != k.selected
+	if changesView {
+		k.changeTime, k.changedRound = c.links.host.Now(), k.selected.round
+	}
 	k.mutex.Unlock()
 	if changesView {
 		c.links.onChange()
@@ -119,7 +126,23 @@ func (n *Node) selectWriterKeys(tip ledger.Tip, number uint64) [ledger.GroupCoun
 	return n.links.keys.selectKeys(tip, number, configuration.RoundAt(n.clock.Now().Add(margin)) >= number).keys
 }
 
-// computeDigest returns zero if a key is missing. No worker lists such a submission.
+// selectFinalDigest returns the digest that the late parts of round number name. It is zero if dials may have
+// paused the writer ever since the keys changed, because its offer would then have the earlier keys. The
+// member is told of a miss, whereas an accepted, empty share would mute it unseen.
+func (n *Node) selectFinalDigest(tip ledger.Tip, number uint64) attempt.Digest {
+	k := &n.links.keys
+	selected := k.selectKeys(tip, number, true)
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	// A pause begins getPrepareLead before the maintenance that dials.
+	minDuration := protocol.GetKeyMargin(tip.Configuration.Parameters)/2 + getPrepareLead(tip.Configuration)
+	if k.changedRound == selected.round && n.dials.mayHavePausedSince(k.changeTime, minDuration) {
+		return attempt.Digest{}
+	}
+	return selected.computeDigest()
+}
+
+// computeDigest returns zero if a key is missing. No audit accepts such a submission.
 func (k roundKeys) computeDigest() attempt.Digest {
 	if slices.Contains(k.keys[:], attempt.PublicKey{}) {
 		return attempt.Digest{}

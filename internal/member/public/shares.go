@@ -98,7 +98,7 @@ func (n *Node) finishShares(state *chainState) (err error) {
 	ciphertexts, count := ciphertextPool.Get().(*mailbox.Ciphertexts), 0
 	defer ciphertextPool.Put(ciphertexts)
 	defer clear(ciphertexts[:])
-	keys := n.links.keys.selectKeys(state.tip, r.header.Round, true).computeDigest()
+	keys := n.selectFinalDigest(state.tip, r.header.Round)
 	// A round beyond the attempt window has no attempts. Take would close all earlier
 	// rounds, to which ledger time can return.
 	latest := n.links.headers.getHeaders(state).latest[0]
