@@ -37,7 +37,7 @@ func (c *Client) FollowBlocks(ctx context.Context, query BlockQuery) iter.Seq2[B
 				}
 				return nil, err
 			}
-			next.Wait = wait
+			next.Wait, next.IsFollowing = wait, true
 			page, err := c.ReadBlocks(ctx, next)
 			for index, block := range page.Blocks {
 				if block.Height != next.FromHeight || previousHash != (ledger.Hash{}) && block.PreviousHash != previousHash {
@@ -64,7 +64,7 @@ func (c *Client) FollowInbox(ctx context.Context, query InboxQuery) iter.Seq2[Re
 		next := query
 		var reported []Omission
 		followPages(ctx, *c, yield, func(c *Client, wait time.Duration) ([]Record, error) {
-			next.Wait = wait
+			next.Wait, next.IsFollowing = wait, true
 			page, err := c.ReadInbox(ctx, next)
 			if err != nil {
 				return nil, err

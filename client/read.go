@@ -37,6 +37,8 @@ type BlockQuery struct {
 	Limit int
 	// Wait is how long to block until FromHeight exists, at most [MaxWait].
 	Wait time.Duration
+	// IsFollowing is as in [RecordQuery].
+	IsFollowing bool
 	// IsReadableOnly omits the entries of 1,024 random-looking bytes: decoys and the
 	// entries of sealed records, which fill most of every block.
 	IsReadableOnly bool
@@ -48,6 +50,7 @@ func (c *Client) ReadBlocks(ctx context.Context, query BlockQuery) (BlockPage, e
 	setParameter(&r, "from", query.FromHeight)
 	setParameter(&r, "limit", query.Limit)
 	setParameter(&r, "readable", query.IsReadableOnly)
+	setParameter(&r, "follow", query.IsFollowing)
 	return fetchJSON[BlockPage](ctx, c, r)
 }
 

@@ -43,6 +43,8 @@ type RecordQuery struct {
 	Limit int
 	// Wait is how long to block while there is no record, at most [MaxWait].
 	Wait time.Duration
+	// IsFollowing makes [Client.ReadInbox] return records without the proof that no later one is saved, which takes a round.
+	IsFollowing bool
 	// ShouldCount requests [RecordPage.Count].
 	ShouldCount bool
 }
@@ -67,6 +69,7 @@ func (c *Client) readRecords(ctx context.Context, path, counterpartyName string,
 	setParameter(&r, "before", query.Before)
 	setParameter(&r, "limit", query.Limit)
 	setParameter(&r, "count", query.ShouldCount)
+	setParameter(&r, "follow", query.IsFollowing)
 	return fetchJSON[RecordPage](ctx, c, r)
 }
 

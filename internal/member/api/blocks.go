@@ -61,7 +61,7 @@ func (h blockHandler) getBlock(r *request) error {
 // listBlocks reads upwards from the parameter from, or downwards from the tip if that
 // is absent. The page is ascending in both cases.
 func (h blockHandler) listBlocks(r *request) error {
-	from := r.query.Get("from")
+	from, isFollowing := r.query.Get("from"), r.parseBool("follow")
 	fromHeight, limit, isReadableOnly := max(r.parseHeight("from", from), 1), r.parseLimit(), r.parseBool("readable")
 	page, err := h.readPage(r, h.newLedgerSource(), from != "", func(lastHeight uint64) (answer, uint64, error) {
 		tipHeight, blocks, size := min(h.store.Tip().Height, lastHeight), []client.Block{}, 0
@@ -86,7 +86,7 @@ func (h blockHandler) listBlocks(r *request) error {
 			return answer{value: client.BlockPage{Blocks: blocks, NextHeight: tipHeight + 1}}, 0, nil
 		}
 		page := client.BlockPage{Blocks: blocks, NextHeight: fromHeight + uint64(len(blocks))}
-		result, err := newPageAnswer(page, len(blocks), isFull())
+		result, err := newPageAnswer(page, len(blocks), isFull() || isFollowing && len(blocks) > 0)
 		if len(blocks) == 0 {
 			return result, 0, err
 		}

@@ -13,6 +13,7 @@ import (
 	"meridian.example/meridian/internal/member/api/apitest"
 	"meridian.example/meridian/internal/member/public"
 	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/ledger"
 )
 
@@ -111,4 +112,24 @@ func TestReadsWaitForABlockThatOthersHave(t *testing.T) {
 	time.Sleep(20 * time.Millisecond)
 	cluster.SaveQueuedEntries()
 	reads.Wait()
+}
+
+func TestFollowerGetsElementsWithoutTheProofThatTheyAreTheLast(t *testing.T) {
+	cluster := newCluster(t)
+	author, recipient := startNode(t, cluster, 0), startNode(t, cluster, 1)
+	id := submitRecord(t, author, "gate in", "member-1")
+	cluster.SaveQueuedEntries()
+	_, err := recipient.Client.Subscribe(t.Context(), "all", client.SubscriptionSettings{})
+	testutil.RequireSuccess(t, err)
+	recipient.EditHealth(func(h *public.Health) { h.TipHeight = 2 })
+	for path, expected := range map[string]string{
+		"inbox?follow=true&wait=1m": id.String(), "subscriptions/all/records?wait=1m": id.String(), "blocks?from=1&follow=true": `"height":1`,
+	} {
+		response := serveRequest(t, recipient, newRequest("GET /v1/"+path, ""))
+		if response.Code != http.StatusOK || !strings.Contains(response.Body.String(), expected) {
+			t.Errorf("%s: response is %d %.200s, expected %s", path, response.Code, response.Body, expected)
+		}
+	}
+	// An empty page still claims that the list has ended.
+	testutil.RequireEqual(t, "status of an empty page", serveRequest(t, recipient, newRequest("GET /v1/blocks?from=2&follow=true", "")).Code, http.StatusServiceUnavailable)
 }

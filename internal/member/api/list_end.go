@@ -36,9 +36,9 @@ func (f freshReader) readNextPage(r *request, from source, read pageReader) (any
 	return value, err
 }
 
-// readPage is readNextPage if isContinued, unless the request polls or accepts a stale answer.
+// readPage is readNextPage if isContinued, unless the request polls, follows or accepts a stale answer.
 func (f freshReader) readPage(r *request, from source, isContinued bool, read pageReader) (any, error) {
-	if isContinued && !r.query.Has("wait") && !r.parseBool("stale") {
+	if isContinued && !r.query.Has("wait") && !r.parseBool("follow") && !r.parseBool("stale") {
 		return f.readNextPage(r, from, read)
 	}
 	return f.readFresh(r, from, func() (answer, error) {

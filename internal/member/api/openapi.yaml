@@ -455,6 +455,7 @@ paths:
         - $ref: "#/components/parameters/Limit"
         - $ref: "#/components/parameters/Count"
         - $ref: "#/components/parameters/Wait"
+        - $ref: "#/components/parameters/Follow"
         - {name: author, in: query, description: A member's name., schema: {type: string}}
         - $ref: "#/components/parameters/Subject"
         - $ref: "#/components/parameters/Query"
@@ -577,6 +578,7 @@ paths:
         - $ref: "#/components/parameters/Limit"
         - $ref: "#/components/parameters/Readable"
         - $ref: "#/components/parameters/Wait"
+        - $ref: "#/components/parameters/Follow"
         - $ref: "#/components/parameters/Stale"
       responses:
         "200":
@@ -732,6 +734,11 @@ components:
       description: The subject, in any case. Like `query`, it also selects the records that acknowledge or correct a selected one.
       schema: {type: string, minLength: 1, maxLength: 256}
     Counterparty: {name: counterparty, in: query, description: "The author of a received record, or a recipient of a sent one.", schema: {type: string}}
+    Follow:
+      name: follow
+      in: query
+      description: Return an ascending page as soon as it has an element, without the proof that no later one is saved.
+      schema: {type: boolean}
     Stale:
       name: stale
       in: query

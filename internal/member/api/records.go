@@ -32,7 +32,7 @@ func (h recordHandler) serveRecords(r *request, counterpartyName string, directi
 
 // readRecordPage takes an empty direction from the request.
 func (h recordHandler) readRecordPage(r *request, counterpartyName string, direction client.Direction) (page client.RecordPage, _ error) {
-	query := r.parseRecordQuery(counterpartyName)
+	query, isFollowing := r.parseRecordQuery(counterpartyName), r.parseBool("follow")
 	query.Filter.Direction = cmp.Or(direction, query.Filter.Direction)
 	if err := h.checkCounterparty(r, counterpartyName); err != nil {
 		return page, err
@@ -80,8 +80,10 @@ func (h recordHandler) readRecordPage(r *request, counterpartyName string, direc
 		if err != nil {
 			return answer{}, 0, err
 		}
-		isFinal := isFull && query.Before == "" && !query.ShouldCount
-		if isFinal { // Held records get later cursors.
+		// A follower asks for the next page anyway, so any page with records serves it like a full one.
+		hasSuccessor := isFull || isFollowing && len(page.Records) > 0
+		isFinal := hasSuccessor && query.Before == "" && !query.ShouldCount
+		if isFinal && isFull { // Held records get later cursors.
 			omissions = slices.DeleteFunc(omissions, func(omission client.Omission) bool { return omission.Kind == client.OmissionHeldRecords })
 		}
 		if err := completePage(r.Context(), &page, query, search, omissions); err != nil {
@@ -91,7 +93,7 @@ func (h recordHandler) readRecordPage(r *request, counterpartyName string, direc
 			return answer{}, 0, err
 		}
 		result, err := newPageAnswer(page, len(page.Records), isFinal)
-		if isFull {
+		if hasSuccessor {
 			result.archivedHeight = must.Get(archive.ParseCursor(page.Cursor)).Height
 		}
 		// The omission could end before the cursor of this page, so no later page would report it.

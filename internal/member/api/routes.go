@@ -51,7 +51,7 @@ func (s *Service) listRoutes() []route {
 		{get, "/v1/entries/{id}", submissions.getEntry, read | write, classRead, outbox, "wait stale"},
 		{post, "/v1/batch/status", submissions.getBatchStatus, read | write, classBatchStatus, outbox, "wait stale"},
 
-		{get, "/v1/inbox", records.readInbox, read, classRead, componentReceived, paging + "wait author subject" + filter},
+		{get, "/v1/inbox", records.readInbox, read, classRead, componentReceived, paging + "wait follow author subject" + filter},
 		{get, "/v1/outbox", records.readOutbox, read, classRead, outbox, paging + "state to" + filter},
 		{get, "/v1/records", records.readTimeline, read, classRead, all, paging + "direction counterparty subject" + filter},
 		{get, "/v1/custody", records.getCustody, read, classRead, all, "subject at stale"},
@@ -77,7 +77,7 @@ func (s *Service) listRoutes() []route {
 		{post, "/v1/entries/{id}/authorship", proofs.proveAuthorship, permissionOwner, classProof, all, "trusted_height"},
 		{get, "/v1/checkpoint", proofs.getCheckpoint, read, classProof, 0, "stale"},
 
-		{get, "/v1/blocks", blocks.listBlocks, read, classRead, 0, "from limit readable wait stale"},
+		{get, "/v1/blocks", blocks.listBlocks, read, classRead, 0, "from limit readable wait follow stale"},
 		{get, "/v1/blocks/{height}", blocks.getBlock, read, classRead, 0, "readable stale"},
 		{get, "/v1/events", blocks.streamEvents, read, classStream, 0, "from readable stale"},
 		{get, "/v1/members", status.listMembers, read | write, classRead, 0, "stale"},

@@ -40,6 +40,7 @@ func setFilterParameters(r *request, filter client.SubscriptionFilter) {
 func (h subscriptionHandler) readPage(r *request, filter client.SubscriptionFilter, cursor string) (client.RecordPage, error) {
 	setFilterParameters(r, filter)
 	r.query.Set("after", cursor)
+	r.query.Set("follow", fmt.Sprint(r.query.Has("wait")))
 	return h.readRecordPage(r, "author", client.DirectionReceived)
 }
 
