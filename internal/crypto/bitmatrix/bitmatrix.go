@@ -18,6 +18,9 @@ const (
 	// PassTermCount is the number of terms that one pass over the table adds.
 	PassTermCount = 64
 
+	// columnTermCount is the number of terms that the AVX2 kernel adds in one visit of a row's column.
+	columnTermCount = 4
+
 	nibbleBitCount = 4
 	nibbleMask     = 1<<nibbleBitCount - 1
 )
@@ -35,7 +38,7 @@ type Term struct {
 // Multiplier holds the kernels' working memory. Its zero value is ready for use. It is not safe
 // for concurrent use.
 type Multiplier struct {
-	// words holds the words of one term, and sums the XOR of their subsets.
+	// words holds the words of up to columnTermCount terms, and sums the XOR of their subsets.
 	words, sums  []byte
 	matrices     []uint64
 	tileControls []uint64
@@ -99,9 +102,10 @@ func growBuffer[T any](buffer *[]T, length int) []T {
 }
 
 // loadWords returns the MaxWordCount words of term, of which the absent ones are zero. The result
-// is valid until the next call.
-func (m *Multiplier) loadWords(term *Term, rowSize int) []byte {
-	words := growBuffer(&m.words, MaxWordCount*rowSize)
+// is valid until the next call with the same bufferIndex, which is below columnTermCount.
+func (m *Multiplier) loadWords(term *Term, bufferIndex, rowSize int) []byte {
+	size := MaxWordCount * rowSize
+	words := growBuffer(&m.words, columnTermCount*size)[bufferIndex*size:][:size]
 	if term.Offsets == nil {
 		copy(words, term.Words)
 	} else {
@@ -119,7 +123,7 @@ func addTermsPortable(m *Multiplier, table []byte, rowSize int, terms []Term) {
 	clear(getSum(1, 0))
 	for index := range terms {
 		term := &terms[index]
-		words := m.loadWords(term, rowSize)
+		words := m.loadWords(term, 0, rowSize)
 		for word := range len(term.Words) / rowSize {
 			nibble, bit := word/nibbleBitCount, 1<<(word%nibbleBitCount)
 			for subset := range bit {

@@ -2,17 +2,16 @@
 
 package bitmatrix
 
-import "simd/archsimd"
+import (
+	"simd/archsimd"
+	"slices"
+)
 
 // This kernel runs on CPUs without AVX-512, so it must not compile to any EVEX-encoded
 // instruction. TestKernelMachineCode checks that.
 
-const (
-	// columnTermCount is the number of terms that one visit of a row's column adds.
-	columnTermCount = 4
-	// termSumsSize is the size of the subset sums of both nibbles of one term, for one column.
-	termSumsSize = 2 << nibbleBitCount * ColumnSize
-)
+// termSumsSize is the size of the subset sums of both nibbles of one term, for one column.
+const termSumsSize = 2 << nibbleBitCount * ColumnSize
 
 type (
 	column    = [ColumnSize]byte
@@ -31,36 +30,35 @@ func listVectorKernels() (kernels []kernel) {
 	return kernels
 }
 
-// addTermsAVX2 completes one column of the table at a time, which stays in the L2 cache, while
-// the subset sums stay in the L1 cache.
+// addTermsAVX2 adds columnTermCount terms at a time, column by column. The table stays in the L2 cache, and the
+// subset sums in the L1 cache. It first reads the words in order, since the prefetcher does not follow their columns.
 func addTermsAVX2(m *Multiplier, table []byte, rowSize int, terms []Term) {
 	sums := (*[columnTermCount * termSumsSize]byte)(growBuffer(&m.sums, columnTermCount*termSumsSize))
 	clear(sums[:])
-	for offset := 0; offset < rowSize; offset += ColumnSize {
-		for start := 0; start < len(terms); start += columnTermCount {
-			var controls [columnTermCount][]byte
-			for index := range controls {
-				ownSums := (*termSums)(sums[index*termSumsSize:])
-				controls[index] = terms[min(start+index, len(terms)-1)].Controls
-				if start+index < len(terms) {
-					setSubsetSums(ownSums, &terms[start+index], rowSize, offset)
-				} else {
-					clear(ownSums[:])
-				}
+	for group := range slices.Chunk(terms, columnTermCount) {
+		var words, controls [columnTermCount][]byte
+		for index := range controls {
+			controls[index] = group[min(index, len(group)-1)].Controls
+			if index < len(group) {
+				words[index] = m.loadWords(&group[index], index, rowSize)[:len(group[index].Words)]
+			} else {
+				clear(sums[index*termSumsSize:][:termSumsSize])
+			}
+		}
+		for offset := 0; offset < rowSize; offset += ColumnSize {
+			for index := range group {
+				setSubsetSums((*termSums)(sums[index*termSumsSize:]), words[index], rowSize, offset)
 			}
 			addColumn(table[offset:], rowSize, sums, &controls)
-			archsimd.ClearAVXUpperBits()
 		}
+		archsimd.ClearAVXUpperBits()
 	}
 }
 
 // setSubsetSums leaves the sums of the empty subsets zero.
-func setSubsetSums(sums *termSums, term *Term, rowSize, offset int) {
-	for word := 0; offset < len(term.Words); word, offset = word+1, offset+rowSize {
-		value := loadColumn((*column)(term.Words[offset:]))
-		if term.Offsets != nil {
-			value = value.xor(loadColumn((*column)(term.Offsets[offset:])))
-		}
+func setSubsetSums(sums *termSums, words []byte, rowSize, offset int) {
+	for word := 0; offset < len(words); word, offset = word+1, offset+rowSize {
+		value := loadColumn((*column)(words[offset:]))
 		first, bit := word/nibbleBitCount<<nibbleBitCount, 1<<(word%nibbleBitCount)
 		for subset := first; subset < first+bit; subset++ {
 			value.xor(loadColumn((*column)(sums[subset*ColumnSize:]))).store((*column)(sums[(subset+bit)*ColumnSize:]))

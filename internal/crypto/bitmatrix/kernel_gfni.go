@@ -46,7 +46,7 @@ func addTermsGFNI(m *Multiplier, table []byte, rowSize int, terms []Term) {
 		for band := range bandCount {
 			controls[band*len(terms)+index] = loadControls(terms[index].Controls[band*tileRowCount:])
 		}
-		words := m.loadWords(&terms[index], rowSize)
+		words := m.loadWords(&terms[index], 0, rowSize)
 		for offset := 0; offset < rowSize; offset += tileSize {
 			setMatrices((*tileMatrices)(matrices[offset*len(terms)+index*tileSize:]), words[offset:], rowSize)
 		}
