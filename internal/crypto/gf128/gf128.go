@@ -13,17 +13,6 @@ const Size = 16
 // Element has the coefficient of X^i in bit i%64 of word i/64. Its encoding is little-endian.
 type Element [2]uint64
 
-// kernel implements AddProducts and SumProducts for slices of equal length.
-type kernel struct {
-	addProducts func(sums, left, right []Element)
-	sumProducts func(left, right []Element) Element
-}
-
-var (
-	portableKernel = kernel{addProductsPortable, sumProductsPortable}
-	activeKernel   = selectKernel()
-)
-
 // Decode returns the element in the first Size bytes of encoded.
 func Decode(encoded []byte) Element {
 	return Element{binary.LittleEndian.Uint64(encoded), binary.LittleEndian.Uint64(encoded[8:Size])}
@@ -63,12 +52,12 @@ func AddAll(sums, terms []Element) {
 
 // AddProducts adds left[i] * right[i] to sums[i], for each index of sums.
 func AddProducts(sums, left, right []Element) {
-	activeKernel.addProducts(sums, left[:len(sums)], right[:len(sums)])
+	addProducts(sums, left[:len(sums)], right[:len(sums)])
 }
 
 // SumProducts returns the sum of left[i] * right[i], over the indices of left.
 func SumProducts(left, right []Element) Element {
-	return activeKernel.sumProducts(left, right[:len(left)])
+	return sumProducts(left, right[:len(left)])
 }
 
 func addProductsPortable(sums, left, right []Element) {

@@ -8,7 +8,10 @@ import (
 	"meridian.example/meridian/internal/testutil"
 )
 
-var kernels = map[string]kernel{"active": activeKernel, "portable": portableKernel}
+var kernels = map[string]struct {
+	addProducts func(sums, left, right []Element)
+	sumProducts func(left, right []Element) Element
+}{"active": {addProducts, sumProducts}, "portable": {addProductsPortable, sumProductsPortable}}
 
 // multiplyBitwise is the definition of the product, by Horner's rule.
 func multiplyBitwise(a, b Element) (product Element) {

@@ -2,4 +2,6 @@
 
 package gf128
 
-func selectKernel() kernel { return portableKernel }
+func addProducts(sums, left, right []Element) { addProductsPortable(sums, left, right) }
+
+func sumProducts(left, right []Element) Element { return sumProductsPortable(left, right) }

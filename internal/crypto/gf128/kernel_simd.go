@@ -11,11 +11,22 @@ import (
 // modulusTail is X^128 modulo the field's polynomial.
 var modulusTail = Element{0x87}
 
-func selectKernel() kernel {
-	if !archsimd.X86.AVX() || !cpu.X86.HasPCLMULQDQ {
-		return portableKernel
+// hasCLMUL selects the kernel. A function variable would move every operand to the heap.
+var hasCLMUL = archsimd.X86.AVX() && cpu.X86.HasPCLMULQDQ
+
+func addProducts(sums, left, right []Element) {
+	if hasCLMUL {
+		addProductsCLMUL(sums, left, right)
+	} else {
+		addProductsPortable(sums, left, right)
 	}
-	return kernel{addProductsCLMUL, sumProductsCLMUL}
+}
+
+func sumProducts(left, right []Element) Element {
+	if hasCLMUL {
+		return sumProductsCLMUL(left, right)
+	}
+	return sumProductsPortable(left, right)
 }
 
 func loadElement(e *Element) archsimd.Uint64x2 { return archsimd.LoadUint64x2((*[2]uint64)(e)) }

@@ -84,7 +84,7 @@ func (s *Slot) take(round uint64, keys attempt.Digest, allowance int, output *Ci
 	}
 	offer.takenCount.Store(int32(count))
 	clear(output[:])
-	for index := range output {
+	for index := range min(allowance, len(output)) {
 		subtle.ConstantTimeCopy(subtle.ConstantTimeLessOrEq(index+1, count), output[index][:], offer.ciphertexts[index][:])
 	}
 	return count

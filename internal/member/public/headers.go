@@ -178,7 +178,11 @@ func (f *headerFollower) getFallbackShift() uint8 {
 
 // getSchedule returns the used rounds as the member knows them. It takes no lock.
 func (l *links) getSchedule() *admission.Schedule {
-	return new(l.headers.getNewestHeaders(l.chain.getState()).schedule.WithFallback(l.headers.getFallbackShift()))
+	schedule, shift := &l.headers.getNewestHeaders(l.chain.getState()).schedule, l.headers.getFallbackShift()
+	if shift == 0 {
+		return schedule
+	}
+	return new(schedule.WithFallback(shift))
 }
 
 // findNamedRounds returns the round and the named rounds of the oldest retained header at height or above.

@@ -78,8 +78,11 @@ func (c *connection) isUnreachable(now, roundDuration time.Duration) bool {
 // isProbablyUnreachable is the earlier sign on a long path, where the next early part leaves a round
 // ahead. A loss can cause it too, but rarely at two groups at once.
 func (c *connection) isProbablyUnreachable(now, roundDuration time.Duration) bool {
+	if c.unansweredCount <= 1 {
+		return false // which saves the system calls of nearly every check
+	}
 	silence, roundTrip := c.getSilence(now)
-	return c.isLong() && c.unansweredCount > 1 && silence > max(roundDuration/2, 2*roundTrip)
+	return c.isLong() && silence > max(roundDuration/2, 2*roundTrip)
 }
 
 func (c *connection) isLong() bool { return c.getSendState().MinRoundTrip >= 2*minLongPathDelay }

@@ -109,8 +109,10 @@ func (p *Prepared) Finish(keys attempt.Digest, attempts []attempt.Attempt, usedC
 		return parts, fmt.Errorf("submission: usedCount is outside 0 to %d", p.allowance)
 	}
 	write, format := splitLatePart(p.late[0]).write, p.round.GetFormat()
+	var value cell.Cell
+	defer clear(value[:])
 	for index, slot := range p.slots[:p.allowance] {
-		value := format.Encode(&attempts[index], slot)
+		value = format.Encode(&attempts[index], slot)
 		dpf.AddValue(write, index, &value, subtle.ConstantTimeLessOrEq(index+1, usedCount))
 	}
 	digest := dpf.ComputeDigest(p.round.GetGeometry(), p.round.GetShareContext(p.member), p.allowance, write)

@@ -27,7 +27,8 @@ func TestSummariesWithKeysFollowTheLinkRateAheadOfStripes(t *testing.T) {
 	testutil.RequireEqual(t, "summaries sent in the link time of 50", len(first.frames), 51)
 	testutil.RequireEqual(t, "frames behind a pending summary", len(last.frames), 0)
 	testutil.RequireEqual(t, "frames of a connection with a short summary and a stripe", len(other.frames), 1)
-	for ; queue.sendDueStripes(now); now += burstInterval {
+	for queue.sendDueStripes(now) {
+		now += burstInterval
 	}
 	testutil.RequireEqual(t, "size of the first of two summaries", len(last.frames[0].Body), testStripeSize)
 	testutil.RequireEqual(t, "frames in all", len(first.frames)+len(last.frames)+len(other.frames), 104)

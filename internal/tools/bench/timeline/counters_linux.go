@@ -3,6 +3,8 @@ package timeline
 import (
 	"math"
 	"os"
+	"strconv"
+	"strings"
 	"syscall"
 
 	"github.com/prometheus/procfs"
@@ -17,12 +19,12 @@ type counterReader struct {
 	// initialThreadSeconds is the processor time that the thread had used for other goroutines.
 	initialThreadSeconds float64
 	// waitingNanoseconds keeps the threads that have exited, so that the sum never falls.
-	waitingNanoseconds map[int]uint64
+	waitingNanoseconds map[string]uint64
 }
 
 // newCounterReader ignores errors: without /proc, the counters stay 0.
 func newCounterReader() *counterReader {
-	r := &counterReader{initialThreadSeconds: getThreadSeconds(), waitingNanoseconds: make(map[int]uint64)}
+	r := &counterReader{initialThreadSeconds: getThreadSeconds(), waitingNanoseconds: make(map[string]uint64)}
 	r.proc, _ = procfs.NewDefaultFS()
 	r.initialInterfaces, _ = r.proc.NetDev()
 	_ = unix.SchedGetaffinity(0, &r.allowedCores)
@@ -59,11 +61,25 @@ func (r *counterReader) completeCounters(c *Counters) {
 	}
 }
 
+// readRunQueueSeconds avoids package procfs, which takes five times as long for the hundreds of threads of a swarm.
 func (r *counterReader) readRunQueueSeconds() (seconds float64) {
-	threads, _ := r.proc.AllThreads(os.Getpid())
-	for _, thread := range threads {
-		if statistics, err := thread.Schedstat(); err == nil && thread.PID != unix.Gettid() {
-			r.waitingNanoseconds[thread.PID] = statistics.WaitingNanoseconds
+	directory, err := os.Open("/proc/self/task")
+	if err != nil {
+		return 0
+	}
+	defer directory.Close()
+	names, _ := directory.Readdirnames(0)
+	ownName, buffer := strconv.Itoa(unix.Gettid()), make([]byte, 128)
+	for _, name := range names {
+		descriptor, err := unix.Openat(int(directory.Fd()), name+"/schedstat", unix.O_RDONLY|unix.O_CLOEXEC, 0)
+		if err != nil {
+			continue
+		}
+		size, _ := unix.Read(descriptor, buffer)
+		_ = unix.Close(descriptor)
+		// The fields are the running time, the waiting time and the number of time slices.
+		if fields := strings.Fields(string(buffer[:max(size, 0)])); len(fields) > 1 && name != ownName {
+			r.waitingNanoseconds[name], _ = strconv.ParseUint(fields[1], 10, 64)
 		}
 	}
 	for _, nanoseconds := range r.waitingNanoseconds {
