@@ -3,7 +3,6 @@ package ledger
 import (
 	"cmp"
 	"fmt"
-	"math/bits"
 	"time"
 )
 
@@ -32,17 +31,16 @@ const (
 	maxFixedSubmissionSize = 1024
 )
 
-// GetTableCellCount returns the cells of a projection, which are a power of two. The configurations
-// of earlier releases have other values of CellCount. Those get the first power from 15/16 of their
-// value on, so 136 becomes 128.
+// GetTableCellCount returns the cells of a projection, which are a multiple of 8. The configurations
+// of earlier releases can have other values of CellCount, which it rounds up.
 func (p Parameters) GetTableCellCount() int {
-	return min(1<<bits.Len(uint(max(p.CellCount*15/16, p.WriteCount, minTableCellCount)-1)), maxProjectionCellCount)
+	return min(max(1, (p.CellCount+minTableCellCount-1)/minTableCellCount)*minTableCellCount, maxProjectionCellCount)
 }
 
 // CheckNewCellCount refuses a CellCount that GetTableCellCount would round.
 func (p Parameters) CheckNewCellCount() error {
 	if count := p.GetTableCellCount(); count != p.CellCount {
-		return fmt.Errorf("cell_count is %d, expected a power of two from %d to %d, such as %d", p.CellCount, minTableCellCount, maxProjectionCellCount, count)
+		return fmt.Errorf("cell_count is %d, expected a multiple of %d up to %d, such as %d", p.CellCount, minTableCellCount, maxProjectionCellCount, count)
 	}
 	return nil
 }

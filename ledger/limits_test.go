@@ -63,7 +63,7 @@ func TestDefaultsFitEveryRoster(t *testing.T) {
 		p := ledger.DefaultParameters().WithRosterSize(memberCount)
 		c := ledgerSize{memberCount, 0, p.ProjectionCount, p.CellCount, p.RoundCapacity, p.RoundDuration}.buildConfiguration()
 		testutil.RequireSuccess(t, c.CheckLimits())
-		if p.RoundCapacity != expectedCapacity || p.CellCount != min(p.GetAttemptCount(), 128) || c.GetMaxUploadSize() > maxUploadSize {
+		if p.RoundCapacity != expectedCapacity || p.CellCount != min(p.GetAttemptCount(), 136) || c.GetMaxUploadSize() > maxUploadSize {
 			t.Errorf("%d members get %+v and upload %d bytes, expected capacity %d within 10 Mbit/s", memberCount, p, c.GetMaxUploadSize(), expectedCapacity)
 		}
 	}

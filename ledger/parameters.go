@@ -75,7 +75,7 @@ func (p Parameters) WithRosterSize(memberCount int) Parameters {
 		p.CellCount, p.RoundCapacity = 64, 80
 	default:
 		// With less, four colluding members reach an overflow at peak under a stride; see journal/overflow-leak.md.
-		p.CellCount, p.RoundCapacity = 128, 200
+		p.CellCount, p.RoundCapacity = 136, 200
 	}
 	return p
 }

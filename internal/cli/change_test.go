@@ -99,7 +99,7 @@ func TestInvalidProposalsWriteNothing(parent *testing.T) {
 		"--add operator-0.pub":                "can only be updated",
 		"--add c.pub":                         `group "west"`,
 		"--cell-count 4096":                   "cell_count is 8192",
-		"--cell-count 136":                    "expected a power of two",
+		"--cell-count 130":                    "expected a multiple of 8",
 		"--member-rate 20":                    "needs --peak-rate",
 		"--peak-rate 5 --member-rate 6":       "member rate <= peak rate",
 		"--peak-rate 400 --round-duration 1s": "needs more than 640 attempts",

@@ -27,7 +27,7 @@ func bindLedgerParameters(p *ledger.Parameters) *pflag.FlagSet {
 	flags.DurationVar(&p.ReleaseOffset, "release-offset", p.ReleaseOffset, "earliest offset at which a block is sent to members")
 	flags.DurationVar(&p.ReleaseInterval, "release-interval", p.ReleaseInterval, "interval between later release instants")
 	flags.IntVar(&p.ProjectionCount, "projection-count", p.ProjectionCount, "projections of the table")
-	flags.IntVar(&p.CellCount, "cell-count", p.CellCount, "cells per projection, a power of two; the default depends on the roster's size")
+	flags.IntVar(&p.CellCount, "cell-count", p.CellCount, "cells per projection, a multiple of 8; the default depends on the roster's size")
 	flags.IntVar(&p.WriteCount, "write-count", p.WriteCount, "writes per member and round")
 	flags.IntVar(&p.RoundCapacity, "round-capacity", p.RoundCapacity, "entries per block; the default depends on the roster's size")
 	return flags

@@ -189,7 +189,7 @@ func (s *simulation) buildCluster(size ledgertest.Options) {
 
 // drawTable returns parameters with nearly the smallest valid table, in which entries collide.
 func (s *simulation) drawTable(parameters ledger.Parameters) ledger.Parameters {
-	parameters.ProjectionCount, parameters.CellCount = 2, 8+s.random.IntN(3)
+	parameters.ProjectionCount, parameters.CellCount = 2, [...]int{8, 8, 17}[s.random.IntN(3)]
 	parameters.WriteCount, parameters.RoundCapacity = 1+s.random.IntN(4), 10
 	return parameters
 }

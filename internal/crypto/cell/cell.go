@@ -3,8 +3,8 @@
 //
 //	cell = attempt (1,128) || slot (8) || tag (16)
 //
-// The slot is uniform. Its little-endian 16-bit field p, modulo the cell count, names the cell of
-// projection p. With the first 1,136 bytes as the elements m[0] to m[70] of package gf128:
+// The slot is uniform. The low [Geometry.CountIndexBits] bits of its little-endian 16-bit field p, modulo
+// the cell count, name the cell of projection p. With the first 1,136 bytes as the elements m[0] to m[70] of package gf128:
 //
 //	tag      = m[0] m[1] + m[2] m[3] + ... + m[68] m[69] + m[70] m[0]^2 + constant
 //	constant = the first 16 bytes of ledger.ComputeHash("cell/constant", round, projection count || cell count)
@@ -34,7 +34,7 @@ const (
 	ProductCount = (ElementCount + 1) / 2
 	// MaxProjectionCount is the number of fields of a Slot.
 	MaxProjectionCount = 4
-	// MinCellCount is the lower limit of Geometry.CellCount.
+	// MinCellCount is the lower limit of Geometry.CellCount, and divides it.
 	MinCellCount = 8
 	// MaxCellCount is the upper limit of Geometry.CellCount.
 	MaxCellCount = 1 << 12
@@ -54,7 +54,7 @@ type Slot uint64
 // Geometry holds the dimensions of a table, which is stored projection by projection.
 type Geometry struct {
 	ProjectionCount int
-	// CellCount is per projection. It is a power of two, so that uniform bits are a uniform cell.
+	// CellCount is per projection.
 	CellCount int
 }
 
@@ -63,8 +63,8 @@ func (g Geometry) Validate() error {
 	if g.ProjectionCount < 1 || g.ProjectionCount > MaxProjectionCount {
 		return fmt.Errorf("cell: ProjectionCount is %d, expected 1 to %d", g.ProjectionCount, MaxProjectionCount)
 	}
-	if g.CellCount < MinCellCount || g.CellCount > MaxCellCount || bits.OnesCount(uint(g.CellCount)) != 1 {
-		return fmt.Errorf("cell: CellCount is %d, expected a power of two from %d to %d", g.CellCount, MinCellCount, MaxCellCount)
+	if g.CellCount < MinCellCount || g.CellCount > MaxCellCount || g.CellCount%MinCellCount != 0 {
+		return fmt.Errorf("cell: CellCount is %d, expected a multiple of %d up to %d", g.CellCount, MinCellCount, MaxCellCount)
 	}
 	return nil
 }
@@ -72,9 +72,22 @@ func (g Geometry) Validate() error {
 // GetTableSize returns the size of a table in bytes.
 func (g Geometry) GetTableSize() int { return g.ProjectionCount * g.CellCount * Size }
 
+// CountIndexBits returns the number of bits of a slot that name one cell. Unless CellCount is a power of
+// two, a cell has 2 to 4 of their values. Attempts and decoys have the same bias, so it reveals nothing.
+func (g Geometry) CountIndexBits() int {
+	if bits.OnesCount(uint(g.CellCount)) == 1 {
+		return bits.Len(uint(g.CellCount - 1))
+	}
+	return bits.Len(uint(g.CellCount)) + 1
+}
+
 // GetCellIndex returns the cell that slot names in projection, in constant time.
 func (g Geometry) GetCellIndex(slot Slot, projection int) int {
-	return int(slot>>(slotFieldBits*projection)) & (g.CellCount - 1)
+	index := int(slot>>(slotFieldBits*projection)) & (1<<g.CountIndexBits() - 1)
+	for range 3 {
+		index -= g.CellCount & ((g.CellCount - 1 - index) >> (bits.UintSize - 1))
+	}
+	return index
 }
 
 // GetIndexExponent returns the exponent, within m[70], of a bit of the cell index in projection.

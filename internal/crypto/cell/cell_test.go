@@ -68,8 +68,20 @@ func (f *fixture) countLosses(t *testing.T, written []attempt.Attempt) int {
 
 func (f *fixture) isValid(value Cell) bool { return (*peelingFormat)(f.Format).IsValid(value[:]) }
 
+func TestCellsAreAlmostEquallyLikely(t *testing.T) {
+	for cellCount := MinCellCount; cellCount <= MaxCellCount; cellCount += MinCellCount {
+		g, valueCounts := Geometry{2, cellCount}, make([]int, cellCount)
+		for value := range Slot(1 << g.CountIndexBits()) {
+			valueCounts[g.GetCellIndex((value|1<<g.CountIndexBits())<<slotFieldBits, 1)]++
+		}
+		if lowest, highest := slices.Min(valueCounts), slices.Max(valueCounts); 2*highest > 3*lowest {
+			t.Fatalf("each of %d cells has %d to %d values, expected a ratio of at most 1.5", cellCount, lowest, highest)
+		}
+	}
+}
+
 func TestInvalidGeometriesAreRefused(t *testing.T) {
-	for _, g := range []Geometry{{0, 128}, {5, 128}, {3, 136}, {3, 4}, {3, 0}, {3, -128}, {3, 2 * MaxCellCount}} {
+	for _, g := range []Geometry{{0, 128}, {5, 128}, {3, 132}, {3, 4}, {3, 0}, {3, -128}, {3, 2 * MaxCellCount}} {
 		_, err := NewFormat(g, testRound)
 		testutil.RequireErrorContains(t, err, "expected")
 	}

@@ -94,7 +94,7 @@ func (c *committee) addBundles(selected int) (tables [groupCount][]byte) {
 }
 
 func TestTableHoldsExactlyTheSelectedBundles(t *testing.T) {
-	for cellCount := cell.MinCellCount; cellCount <= cell.MaxCellCount; cellCount *= 2 {
+	for _, cellCount := range []int{8, 16, 24, 32, 40, 64, 120, 128, 136, 256, 264, 512, 1024, 2048, 4088, cell.MaxCellCount} {
 		for seed, attemptCount := range []int{1, 6, 21, 21, 21, 300} {
 			g := cell.Geometry{ProjectionCount: 1 + (seed+bits.Len(uint(cellCount)))%cell.MaxProjectionCount, CellCount: cellCount}
 			if attemptCount*cellCount > 100_000 {
@@ -258,8 +258,8 @@ func TestInvalidPlansAreRefused(t *testing.T) {
 		_, err := NewPlan(smallGeometry, attemptCount)
 		testutil.RequireErrorContains(t, err, "attemptCount is")
 	}
-	_, err := NewPlan(cell.Geometry{ProjectionCount: 3, CellCount: 136}, 160)
-	testutil.RequireErrorContains(t, err, "power of two")
+	_, err := NewPlan(cell.Geometry{ProjectionCount: 3, CellCount: 132}, 160)
+	testutil.RequireErrorContains(t, err, "multiple of 8")
 }
 
 // TestVectors pins the messages. Pair seed g is that of the groups g-1 and g.

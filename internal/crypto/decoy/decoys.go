@@ -84,10 +84,12 @@ func (p *Party) encodeControls(monomials []wire) []byte {
 	for index := range plan.getLength(secretBitWire) {
 		projection, decoy := index/plan.attemptCount, index%plan.attemptCount
 		output := controls[(projection*plan.countTerms()+decoy/termDecoyCount)*cellCount:][:cellCount]
-		for start := 0; start < cellCount; start += 8 {
+		for start := 0; start < 1<<plan.countIndexBits(); start += 8 {
 			v, word, shift := &p.wires[monomials[start>>elementIndexBitCount]], start/64%2, start%64
 			pairs := spreadBits(byte(v[Previous][index][word]>>shift)) | spreadBits(byte(v[Next][index][word]>>shift))<<1
-			binary.LittleEndian.PutUint64(output[start:], binary.LittleEndian.Uint64(output[start:])|pairs<<(decoy%termDecoyCount*int(SideCount)))
+			// The indices that name one cell are added, which is linear in the shares.
+			target := output[start%cellCount:]
+			binary.LittleEndian.PutUint64(target, binary.LittleEndian.Uint64(target)^pairs<<(decoy%termDecoyCount*int(SideCount)))
 		}
 	}
 	return controls

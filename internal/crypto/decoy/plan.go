@@ -34,7 +34,6 @@ package decoy
 
 import (
 	"fmt"
-	"math/bits"
 
 	"meridian.example/meridian/internal/crypto/cell"
 	"meridian.example/meridian/internal/crypto/gf128"
@@ -167,7 +166,7 @@ func (p *Plan) addLayer(gates []gate, hasMAC map[wire]bool) {
 	p.layers = append(p.layers, l)
 }
 
-func (p *Plan) countIndexBits() int { return bits.Len(uint(p.geometry.CellCount - 1)) }
+func (p *Plan) countIndexBits() int { return p.geometry.CountIndexBits() }
 
 func (p *Plan) countBundles() int { return selection.CountBundles(p.attemptCount) }
 

@@ -31,6 +31,9 @@ const (
 	projectionCount = 3
 	// Peeling loses about 0.01% at 5 attempts in 12 cells, and 3% if garbage fills a quarter of them.
 	minCellsPerAttempt, minCellsPerWrite = 12.0 / 5, 4 * margin.ColluderCount
+	// With about one jammer for each cell of a projection, it takes this many to recover the two
+	// fifths after which members retry. journal/jamming.md has the measurements.
+	jammerCount, jammedCellsPerAttempt = 130, 2.5
 
 	// Derive shortens a round in steps of 1/roundDivisor.
 	roundDivisor = 4
@@ -86,6 +89,9 @@ func deriveTable(p ledger.Parameters, memberRate float64, maxAttemptCount int) (
 		if sized, fits = p, speedup >= minSpeedup; speedup >= targetSpeedup {
 			break
 		}
+	}
+	if jammedCellCount := float64(sized.GetAttemptCount()) * jammedCellsPerAttempt / projectionCount; sized.CellCount <= jammerCount {
+		sized.CellCount = max(sized.CellCount, cell.MinCellCount*int(math.Ceil(jammedCellCount/cell.MinCellCount)))
 	}
 	return sized, fits
 }

@@ -36,9 +36,9 @@ func TestSubmissionUnderOtherKeysIsNotListed(t *testing.T) {
 	}
 }
 
-func TestEarlierCellCountsBecomePowersOfTwo(t *testing.T) {
+func TestEarlierCellCountsBecomeMultiplesOf8(t *testing.T) {
 	p := newRound(10, 4).Configuration.Parameters
-	for cellCount, expected := range map[int]int{8: 8, 16: 16, 64: 64, 100: 128, 136: 128, 140: 256, 682: 1024, 20000: 4096} {
+	for cellCount, expected := range map[int]int{8: 8, 16: 16, 64: 64, 100: 104, 136: 136, 140: 144, 682: 688, 20000: 4096} {
 		p.CellCount = cellCount
 		testutil.RequireEqual(t, "cell count", submission.GetCellGeometry(p).CellCount, expected)
 	}
