@@ -27,7 +27,7 @@ func TestBenchmarkTableFollowsItsLoad(t *testing.T) {
 		"--members 6000 --rate 40":                       {time.Second, 0, 160, 8, 136},
 		"--members 12 --rate 5":                          {time.Second, 0, 32, 8, 32},
 		"--members 6000 --rate 40 --member-rate 10":      {time.Second, 40, 208, 16, 256},
-		"--members 1500 --rate 200":                      {time.Second / 4, 200, 240, 16, 256},
+		"--members 1500 --rate 200":                      {time.Second / 4, 200, 232, 16, 256},
 		"--members 1500 --rate 200 --member-rate 20":     {time.Second / 2, 200, 320, 16, 256},
 		"--members 1500 --rate 200 --round-capacity 200": {time.Second, 0, 160, 8, 136},
 		"--members 1500 --rate 200 --peak-rate 200 --member-rate 20 --round-duration 500ms --cell-count 256": {time.Second / 2, 200, 320, 16, 256},

@@ -23,7 +23,7 @@ const (
 
 var (
 	smallPlan   = must.Get(NewPlan(cell.Geometry{ProjectionCount: 3, CellCount: 16}, smallAttemptCount, testMaxTotal))
-	defaultPlan = must.Get(NewPlan(cell.Geometry{ProjectionCount: 3, CellCount: 128}, 160, testMaxTotal))
+	defaultPlan = must.Get(NewPlan(cell.Geometry{ProjectionCount: 3, CellCount: 136}, 160, testMaxTotal))
 	worldPlan   = must.Get(NewPlan(cell.Geometry{ProjectionCount: 3, CellCount: 512}, 640, testMaxTotal))
 
 	groupSecrets = [groupCount][]byte{[]byte("secret 0"), []byte("secret 1"), []byte("secret 2")}

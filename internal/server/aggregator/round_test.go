@@ -128,8 +128,12 @@ func TestCountSharesLeaveOnceDespiteTwoAggregators(t *testing.T) {
 		n.committee = protocol.Committee{1, 1, 1}
 		n.runUntilIdle()
 		testutil.RequireEqual(t, "verdicts", len(delayed), 2*len(n.workers))
-		// The second committee has other keys, so its verdicts are void.
+		// The second committee has other keys, so its verdicts are void unless it is dishonest.
 		firstVerdicts := delayed[:len(n.workers)]
+		for _, second := range delayed[len(n.workers):] {
+			verdict := second.message.Verdict
+			verdict.IsVoid, verdict.Outcomes = false, bytes.Repeat([]byte{byte(protocol.OutcomeAccepted)}, len(verdict.Outcomes))
+		}
 		n.pending = slices.Concat(firstVerdicts, firstVerdicts)
 		n.runUntilIdle()
 		n.pending = slices.Clone(delayed)
