@@ -59,6 +59,8 @@ type SendState struct {
 	// HasParity is true if the frames travel as datagrams with parity, so that a light loss delays none.
 	// The peer's process then acknowledges them, and AcknowledgedBytes is 0.
 	HasParity bool
+	// PacingRate, unless 0, is the most bytes per second, with parity, that a server's connection sends.
+	PacingRate float64
 }
 
 // SendQueue is optionally implemented by a Connection.

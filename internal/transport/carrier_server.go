@@ -130,6 +130,8 @@ type serverCarrier struct {
 	port     *datagramPort
 	id       uint64
 	remoteIP netip.Addr
+	// pacingRate is that of the session at its latest burst.
+	pacingRate atomic.Int64
 
 	// The carrier's mutex guards the fields below. secret is nil once it has started the session, which
 	// makes the channels and the timer, or once the connection has ended.
@@ -240,6 +242,7 @@ func (c *serverCarrier) sendBursts(s *datagram.Session) error {
 	buffer := acquireScratch(datagram.MaxBurstSize)
 	defer releaseScratch(buffer)
 	defer c.resetTimer()
+	c.pacingRate.Store(int64(s.GetRate()))
 	for {
 		burst, burstTime, err := s.FillBurst(*buffer, getMonotonicTime(), timerError)
 		if c.burstTime = burstTime; err != nil || len(burst.Data) == 0 {
@@ -273,7 +276,7 @@ func (c *serverCarrier) notifyFrames() { sendSignal(c.frameSignals) }
 
 // getSendState has no acknowledgments, because a member reports only when it sends.
 func (c *serverCarrier) getSendState() node.SendState {
-	return node.SendState{IsConnected: true, HasParity: true, MinRoundTrip: c.connection.socket.getSendState().MinRoundTrip}
+	return node.SendState{IsConnected: true, HasParity: true, PacingRate: float64(c.pacingRate.Load()), MinRoundTrip: c.connection.socket.getSendState().MinRoundTrip}
 }
 
 func (c *serverCarrier) releaseSocket() {

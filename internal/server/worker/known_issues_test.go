@@ -24,7 +24,7 @@ func TestKnownIssueSilentMembersCloseTheStallWindow(t *testing.T) {
 	errWindowClosed := errors.New("members that acknowledge nothing hold back all stripes")
 	var window stallWindow
 	for index := range time.Duration(silentCount) {
-		window.addStripe(silentReceiver{}, stripeDuration, index*stripeDuration)
+		window.addStripe(silentReceiver{}, silentReceiver{}.GetSendState(), stripeDuration, index*stripeDuration)
 	}
 	var closedDuration time.Duration
 	for now := silentCount * stripeDuration; now < time.Second; now += time.Millisecond {

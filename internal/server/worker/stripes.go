@@ -51,6 +51,7 @@ type stripeQueue struct {
 	linkRate float64
 	pending  [classCount][]pendingStripe
 	window   stallWindow
+	streams  streamSet
 	// summaries precede all stripes.
 	summaries summaryQueue
 	// pendingSize bytes leave no faster than evenly until spreadEnd.
@@ -121,6 +122,7 @@ func (q *stripeQueue) reserveLink(byteCount int, now time.Duration) {
 func (q *stripeQueue) sendDueStripes(now time.Duration) (hasPending bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	q.nextTime += q.streams.advanceTime(now)
 	if !q.isBusy {
 		q.nextTime = max(q.nextTime, now)
 	}
@@ -130,8 +132,9 @@ func (q *stripeQueue) sendDueStripes(now time.Duration) (hasPending bool) {
 	for class := range classCount {
 		pending := q.pending[class]
 		for isOpen && len(pending) > 0 && q.nextTime <= now+burstInterval {
-			q.sendStripe(pending[0], now)
-			pending[0], pending = pendingStripe{}, pending[1:]
+			if isOpen = q.sendStripe(pending[0], now); isOpen {
+				pending[0], pending = pendingStripe{}, pending[1:]
+			}
 		}
 		q.pending[class], hasPending = pending, hasPending || len(pending) > 0
 	}
@@ -139,12 +142,22 @@ func (q *stripeQueue) sendDueStripes(now time.Duration) (hasPending bool) {
 	return hasPending
 }
 
-func (q *stripeQueue) sendStripe(stripe pendingStripe, now time.Duration) {
+// sendStripe fails if the stripe would be a stream, and other streams fill the link.
+func (q *stripeQueue) sendStripe(stripe pendingStripe, now time.Duration) (isSent bool) {
 	duration := q.getDuration(len(stripe.body))
+	if queue, isMeasurable := stripe.connection.(node.SendQueue); isMeasurable && duration > 0 {
+		if state := queue.GetSendState(); state.PacingRate == 0 {
+			q.window.addStripe(queue, state, duration, now)
+		} else if q.streams.addStream(duration, min(1, state.PacingRate/(linkEfficiency*q.linkRate))) {
+			duration = 0
+		} else {
+			return false
+		}
+	}
 	q.nextTime += max(duration, max(q.spreadEnd-q.nextTime, 0)*time.Duration(len(stripe.body))/time.Duration(max(q.pendingSize, 1)))
 	q.pendingSize -= len(stripe.body)
-	q.window.addStripe(stripe.connection, duration, now)
 	stripe.connection.Send(node.Frame{Kind: protocol.KindStripe, Body: stripe.body, IsPublic: stripe.content != nil && stripe.content.IsEncrypted})
+	return true
 }
 
 // SendStripes sends the stripes that are due, and returns the delay until its next call. Unlike

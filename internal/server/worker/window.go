@@ -36,12 +36,8 @@ type sentStripe struct {
 // addStripe precedes the sending of a stripe. It ignores a connection that is already
 // stalled, which shows a dead receiver and nothing about the link, and one whose system has not
 // counted even the bytes of its handshake.
-func (w *stallWindow) addStripe(connection node.Connection, linkDuration, now time.Duration) {
-	queue, isMeasurable := connection.(node.SendQueue)
-	if !isMeasurable || linkDuration == 0 {
-		return
-	}
-	if state := queue.GetSendState(); state.AcknowledgedBytes > 0 && (state.PendingBytes == 0 || state.SilentDuration < time.Second) {
+func (w *stallWindow) addStripe(queue node.SendQueue, state node.SendState, linkDuration, now time.Duration) {
+	if state.AcknowledgedBytes > 0 && (state.PendingBytes == 0 || state.SilentDuration < time.Second) {
 		stallTime := now + min(state.MinRoundTrip, time.Second) + acknowledgmentDelay
 		w.sent = append(w.sent, sentStripe{queue, state.AcknowledgedBytes, linkDuration, stallTime, stallTime})
 	}

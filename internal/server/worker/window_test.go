@@ -15,7 +15,7 @@ func (unmeasuredConnection) GetSendState() node.SendState { return node.SendStat
 func TestWindowStaysOpenWithoutAcknowledgmentCounts(t *testing.T) {
 	var window stallWindow
 	for range 10 {
-		window.addStripe(unmeasuredConnection{}, maxStalledDuration, 0)
+		window.addStripe(unmeasuredConnection{}, unmeasuredConnection{}.GetSendState(), maxStalledDuration, 0)
 	}
 	testutil.RequireEqual(t, "isOpen", window.isOpen(acknowledgmentDelay), true)
 }

@@ -115,6 +115,9 @@ type Burst struct {
 	SegmentSize int
 }
 
+// GetRate returns the bytes per second at which FillBurst yields datagrams.
+func (s *Session) GetRate() float64 { return s.controller.rate }
+
 // FillBurst returns the next shards that may leave in the interval from now, in buffer, which has
 // MaxBurstSize bytes. It leaves room for AddReport. If there are none, nextTime is the time at which there
 // are, or 0 if that needs a frame or a report.
