@@ -6,6 +6,24 @@ import (
 	"net/url"
 )
 
+// Sender is the part of the inbox that came from one member.
+type Sender struct {
+	Name string `json:"name"`
+	// Size, in bytes, includes the incomplete records and documents that no list shows.
+	Size        int64 `json:"size"`
+	RecordCount int   `json:"record_count"`
+}
+
+// SenderList is the response to GET /v1/senders.
+type SenderList struct {
+	Senders []Sender `json:"senders"`
+}
+
+// ListSenders returns the members that fill the inbox, largest first. The node reads the whole inbox.
+func (c *Client) ListSenders(ctx context.Context) (SenderList, error) {
+	return fetchJSON[SenderList](ctx, c, c.newRead("/v1/senders", 0))
+}
+
 // BlockedSender is a member whose records the node does not keep.
 type BlockedSender struct {
 	Name string `json:"name"`

@@ -45,7 +45,7 @@ later, pass the cursor of the last record as --after.`,
 	for _, name := range []string{"follow", "after"} {
 		command.MarkFlagsMutuallyExclusive(name, "newest-first", "count")
 	}
-	command.AddCommand(newBlockCommand(), newUnblockCommand())
+	command.AddCommand(newSendersCommand(), newBlockCommand(), newUnblockCommand())
 	return command
 }
 

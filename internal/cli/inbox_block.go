@@ -3,12 +3,37 @@ package cli
 import (
 	"cmp"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/cli/display"
 )
+
+func newSendersCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:               "senders",
+		Short:             "Show who fills the inbox",
+		Long:              "List the space that each member's records take, largest first. That includes incomplete records and\ndocuments, which no list shows. The node reads the whole inbox.",
+		Args:              cobra.NoArgs,
+		ValidArgsFunction: cobra.NoFileCompletions,
+	}
+	command.Flags().Bool("json", false, "print JSON")
+	addStaleFlag(command)
+	setMemberAction(command, func(s *memberSession, _ []string) error {
+		list, err := callNode(s, func() (client.SenderList, error) { return s.client.ListSenders(s.ctx) })
+		if err != nil {
+			return err
+		}
+		var text strings.Builder
+		for _, sender := range list.Senders {
+			fmt.Fprintf(&text, "%s\t%s\t%d\n", display.EscapeLine(sender.Name), formatFileSize(sender.Size), sender.RecordCount)
+		}
+		return s.printResult(list, "SENDER\tSIZE\tRECORDS\n"+text.String())
+	})
+	return command
+}
 
 func newBlockCommand() *cobra.Command {
 	command := &cobra.Command{

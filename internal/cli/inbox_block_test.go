@@ -18,6 +18,9 @@ func TestBlockedSenderIsReportedWithoutAnAlarm(parent *testing.T) {
 		testutil.RequireEqual(t, "count", t.runCommand("inbox --count"), expected)
 	}
 	expectCountAfterOneRecord("1\n")
+	if senders := decodeOutputLines[client.SenderList](t, t.runCommand("inbox senders --json"))[0].Senders; len(senders) != 1 || senders[0].RecordCount != 1 || senders[0].Size < 1024 {
+		t.Errorf("senders are %+v, expected member-1 with one record of at least one entry", senders)
+	}
 	t.expectText(t.runCommand("inbox block"), "No sender is blocked")
 	t.expectText(t.runCommand("inbox block member-1"), "member-1 is blocked from height")
 	expectCountAfterOneRecord("1\n")

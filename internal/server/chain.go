@@ -91,6 +91,7 @@ func (s *Server) applyBlock(block *ledger.Block, tip ledger.Tip) {
 	s.updateReportedState(tip.Height)
 	s.worker.AddBlock(block)
 	s.checkGap(s.decidedCandidate)
+	s.checkTable(&block.Header)
 	if s.isServing {
 		if s.clock.Now().Sub(s.tip.Configuration.RoundStart(tip.Round)) < s.options.Host.Now()-s.supervision.startTime {
 			// The round began after this process, so rounds have resumed.

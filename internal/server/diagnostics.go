@@ -35,6 +35,7 @@ type Report struct {
 // diagnostics is the state of the checks that name a server. None of it affects the protocol.
 type diagnostics struct {
 	loadMonitor
+	tables  tableHistory
 	reports atomic.Pointer[[]Report]
 	// startTime is when the server began to serve. All times are monotonic.
 	startTime, nextReportTime time.Duration

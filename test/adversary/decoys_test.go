@@ -95,7 +95,10 @@ func TestForcedOverflowOpensNoTableAndKeepsDecoys(t *testing.T) {
 	c := startPaddedCoalition(t, role{}, memberCount, dishonest.ClaimFullAllowance)
 	c.RunRounds(7)
 	testutil.RequireEqual(t, "the write probability is below 1", c.ReadLatestBlock().Header.Rate < ledger.ProbabilityOne, true)
-	testutil.RequireEqual(t, "a server has the alarm", c.hasServerAlarm(telemetry.AlarmOverflowedTables), true)
+	for _, id := range c.ListServers() {
+		isFlooded := func(alarm telemetry.Alarm) bool { return alarm.Kind == telemetry.AlarmOverflowedTables }
+		testutil.RequireEqual(t, fmt.Sprint("server ", id, " has the alarm"), slices.ContainsFunc(c.Servers[id].Recorder().ListAlarms(), isFlooded), true)
+	}
 	testutil.RequireEqual(t, "a member has the alarm", c.Members[0].HasAlarm(public.AlarmOverflow), true)
 	for _, host := range c.hosts {
 		host.SetStrategy(dishonest.SendHonestly)

@@ -2,7 +2,6 @@ package console_test
 
 import (
 	"bytes"
-	"fmt"
 	"strings"
 
 	"meridian.example/meridian/client"
@@ -34,7 +33,7 @@ func testDocumentsAndSharing(f *fixture) {
 	f.waitForText("#records .file", name+" text/plain, 105,000 bytes")
 	f.setValue("#share-recipients", surveyor.Name)
 	f.clickElement("#share-preview")
-	f.waitForText("#share-summary", fmt.Sprintf("gives %s 1 record", surveyor.Name))
+	f.waitForText("#share-summary", "sends 1 record, with proofs, to "+surveyor.Name)
 	f.checkLayout("share")
 	f.typeText("#query", "x")
 	f.waitForExactText("#share-summary", "")

@@ -40,7 +40,7 @@ type transcript struct {
 	alarm        overflowAlarm
 }
 
-// overflowAlarm has the thresholds of members and of aggregators.
+// overflowAlarm has the thresholds of members and of servers.
 type overflowAlarm struct {
 	history                            uint64
 	overflowCount                      int
@@ -53,7 +53,7 @@ func (a *overflowAlarm) addTable(isOverflow bool) {
 		a.history |= 1
 		a.overflowCount++
 		a.isRaisedByMember = a.isRaisedByMember || bits.OnesCount64(a.history) >= 6
-		a.isRaisedByServer = a.isRaisedByServer || bits.OnesCount16(uint16(a.history)) >= 4
+		a.isRaisedByServer = a.isRaisedByServer || bits.OnesCount64(a.history) >= 2
 	}
 }
 

@@ -3,6 +3,7 @@ package api
 // The senders whose records the member refuses.
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -24,6 +25,25 @@ func (h recordHandler) listBlockedSenders(r *request) error {
 		}
 	}
 	return r.WriteJSON(http.StatusOK, list)
+}
+
+// listSenders shows who fills the inbox, largest first.
+func (h recordHandler) listSenders(r *request) error {
+	return h.serveRead(r, h.newRecordSource(componentReceived), func() (answer, error) {
+		members := h.store.Tip().Configuration.Members
+		usages, err := h.node.Received().MeasureSenders(r.Context(), func(index uint32) string {
+			if int(index) >= len(members) { // The archive is ahead of the ledger copy.
+				return ""
+			}
+			return members[index].Name
+		})
+		list := client.SenderList{Senders: []client.Sender{}}
+		for name, usage := range usages {
+			list.Senders = append(list.Senders, client.Sender{Name: name, Size: usage.Size, RecordCount: usage.RecordCount})
+		}
+		slices.SortFunc(list.Senders, func(a, b client.Sender) int { return cmp.Or(cmp.Compare(b.Size, a.Size), cmp.Compare(a.Name, b.Name)) })
+		return answer{value: list}, err
+	})
 }
 
 func (h recordHandler) blockSender(r *request) error {
@@ -48,6 +68,9 @@ func (h recordHandler) applyBlockAction(r *request, action inbox.BlockAction) er
 	}
 	// A purge has succeeded only when the inbox answers again.
 	err := h.waitForCheck(r, func() error {
+		if err := h.checkNotCatchingUp(); err != nil { // The action takes effect at the tip.
+			return err
+		}
 		author := slices.IndexFunc(h.store.Tip().Configuration.Members, func(member ledger.Member) bool { return member.Name == name })
 		if author >= 0 && received.RequestBlockAction(uint32(author), action) && (action != inbox.ActionPurge || received.IsReadable()) {
 			return nil

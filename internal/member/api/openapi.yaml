@@ -315,6 +315,25 @@ paths:
         "409": {$ref: "#/components/responses/NotSaved"}
         "410": {$ref: "#/components/responses/Pruned"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/senders:
+    get:
+      operationId: listSenders
+      summary: List the members that fill the inbox, largest first. It reads the whole inbox.
+      parameters:
+        - $ref: "#/components/parameters/Stale"
+      responses:
+        "200":
+          description: The sizes, in bytes, include incomplete records and documents.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [senders]
+                properties:
+                  senders:
+                    type: array
+                    items: {type: object, required: [name, size, record_count], properties: {name: {type: string}, size: {type: integer}, record_count: {type: integer}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/blocked-senders:
     get:
       operationId: listBlockedSenders

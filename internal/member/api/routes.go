@@ -57,6 +57,7 @@ func (s *Service) listRoutes() []route {
 		{get, "/v1/custody", records.getCustody, read, classRead, all, "subject at stale"},
 		{get, "/v1/records/{id}", records.getRecord, read, classRead, all, "stale"},
 		{get, "/v1/records/{id}/content", documents.getContent, read, classDownload, all, "stale"},
+		{get, "/v1/senders", records.listSenders, read, classBulkProof, componentReceived, "stale"},
 		{get, "/v1/blocked-senders", records.listBlockedSenders, read, classRead, componentReceived, ""},
 		{http.MethodPut, "/v1/blocked-senders/{name}", records.blockSender, permissionOwner, classRead, componentReceived, "purge"},
 		{http.MethodDelete, "/v1/blocked-senders/{name}", records.unblockSender, permissionOwner, classRead, componentReceived, ""},

@@ -39,7 +39,6 @@ func (a *Aggregator) sendEndorsement(r *round, result *combine.Result) {
 	a.EndorseCandidate(candidate, a.Send)
 	r.isEndorsed = true
 	a.Recorder.RecordStage(telemetry.StageCombine, a.Configuration, r.number)
-	a.checkTableState(r.number, state, len(ciphertexts))
 }
 
 // computeRequest returns the request of a group with lists, in which each worker counts once for each of

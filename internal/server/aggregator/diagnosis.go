@@ -90,35 +90,6 @@ func (r *auditResult) findShortGroup(requiredCount int) uint8 {
 	return uint8(slices.Index(counts, slices.Min(counts)))
 }
 
-const (
-	// alarmTableCount is the number of tables in one abnormal state, of the last 16, that raises its alarm.
-	alarmTableCount = 4
-	// alarmStallCount is the same for stalled rounds. A failover causes one, and two demote this aggregator.
-	alarmStallCount = 2
-)
-
-var tableAlarms = [...]struct {
-	state       ledger.TableState
-	kind        telemetry.AlarmKind
-	description string
-}{
-	{ledger.TableOverflowed, telemetry.AlarmOverflowedTables, "overflowed: members post more than a table holds, or claim to"},
-	{ledger.TableDamaged, telemetry.AlarmDamagedTables, "were damaged: members jam them, or a server corrupts its sum"},
-	{ledger.TableShort, telemetry.AlarmShortTables, "held too few attempts: members claim more than they write"},
-}
-
-// checkTableState raises an alarm if state, that of round number, is abnormal and persists. A
-// table that damage has left without any attempt raises it at once.
-func (a *Aggregator) checkTableState(number uint64, state ledger.TableState, attemptCount int) {
-	for index, alarm := range tableAlarms {
-		history := &a.tableHistories[index]
-		*history <<= 1
-		if state != alarm.state {
-			continue
-		}
-		*history |= 1
-		if count := bits.OnesCount16(*history); count >= alarmTableCount || state == ledger.TableDamaged && attemptCount == 0 {
-			a.Recorder.RaiseAlarm(alarm.kind, telemetry.UnknownGroup, fmt.Sprintf("%d of the 16 tables up to round %d %s", count, number, alarm.description))
-		}
-	}
-}
+// alarmStallCount is the number of stalled rounds, of the last 16, that raises an alarm. A failover causes one, and
+// two demote this aggregator.
+const alarmStallCount = 2

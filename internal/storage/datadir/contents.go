@@ -73,7 +73,7 @@ var contentRules = []contentRule{
 		`outbox/`+AcknowledgedName,
 		`outbox/(`+PrunedIndexName+`|`+PermanentIndexName+`)/[0-9a-f]+-[0-9a-f]+\.run`,
 		`(inbox|sent)/(commit|log|log\.replaced)`,
-		`inbox/(state|trie|sequence)`,
+		`inbox/(state|trie|sequence|blocked|log\.purged)`,
 	),
 }
 

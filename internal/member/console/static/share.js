@@ -49,7 +49,7 @@ async function proposeShare(query) {
   const { record_count: recordCount, seconds, omissions = [] } = await requestShare(`${path}&dry_run=true`);
   if (generation !== startGeneration) return;
   proposal = { path, recordCount, names: names.join(", ") };
-  setContent("share-summary", `This gives ${proposal.names} ${formatCount(recordCount, "record")} with their proofs, and cannot be undone. `,
+  setContent("share-summary", `This sends ${formatCount(recordCount, "record")}, with proofs, to ${proposal.names}, and cannot be undone. `,
     `It takes up to about ${formatDuration(seconds)}. ${formatOmissions(omissions)}`);
   getElement("share-proposal").hidden = false;
 }

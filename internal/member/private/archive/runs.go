@@ -136,9 +136,9 @@ func (t *Transaction) releasePacks(run *storedRun, maxEntryCount int, to *delive
 }
 
 // StoreRuns follows the entries of block, whose time is blockTime. It ends the holds that have expired,
-// and those of the authors that block revokes or gives a new key file. Their records' cursors follow the
-// block's last entry, and depend on no other author, which may be blocked.
-func (t *Transaction) StoreRuns(block *ledger.Block, blockTime time.Time) error {
+// and those of the authors that are blocked, or that block revokes or gives a new key file. Their records' cursors follow
+// the block's last entry, and depend on no other author, which may be blocked.
+func (t *Transaction) StoreRuns(block *ledger.Block, blockTime time.Time, isBlocked func(author uint32) bool) error {
 	var ended []*storedRun
 	var endedAuthors []string
 	if block.Change != nil {
@@ -146,9 +146,9 @@ func (t *Transaction) StoreRuns(block *ledger.Block, blockTime time.Time) error 
 	}
 	holds := t.listHolds()
 	for index, hold := range holds {
-		isExpired := hold.FirstHeight+MaxHoldBlockCount <= block.Header.Height || len(holds)-index > maxHoldCount
+		isExpired := hold.FirstHeight+MaxHoldBlockCount <= block.Header.Height || len(holds)-index > maxHoldCount || isBlocked(hold.Author)
 		if !isExpired && len(endedAuthors) == 0 {
-			break
+			continue
 		}
 		run, err := t.loadRun(hold.Author)
 		if err != nil {

@@ -56,7 +56,7 @@ func (b BlockedSender) satisfies(action BlockAction) bool {
 	return b.IsBlocked() == (action != ActionUnblock) && (action != ActionPurge || b.Ranges[0].FirstHeight == 1 && len(b.Ranges) == 1)
 }
 
-// apply returns b after an action that it does not satisfy. height is that of the last scanned block.
+// apply returns b after an action that it does not satisfy. It takes effect after the block at height.
 func (b BlockedSender) apply(action BlockAction, height, maxRound uint64) BlockedSender {
 	switch b.Ranges = slices.Clone(b.Ranges); action {
 	case ActionUnblock:
@@ -130,7 +130,8 @@ func (s *Scanner) applyBlockActions() error {
 		// A pending purge would also delete the records that follow an ActionUnblock.
 		if sender := s.GetBlockedSenders()[author]; !sender.satisfies(action) && !sender.IsPurgePending {
 			sender.Name = tip.Configuration.Members[author].Name
-			if err := s.storeBlockedSender(author, sender.apply(action, s.GetCoverage().Height, tip.Round)); err != nil {
+			// A rebuild has yet to scan blocks whose records the member has had, or has refused.
+			if err := s.storeBlockedSender(author, sender.apply(action, max(s.GetCoverage().Height, tip.Height), tip.Round)); err != nil {
 				return err
 			}
 		}

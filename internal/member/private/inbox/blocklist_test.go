@@ -57,6 +57,33 @@ func TestBlockedSenderIsRefusedUntilUnblocked(t *testing.T) {
 	l.requireEqualRebuild(t, disk, requireRecords(t, b, before, other, after))
 }
 
+func TestBlockingEndsTheHoldOfASender(t *testing.T) {
+	l, disk := newTestLedger(t), memfs.New(1)
+	held := l.sealAt(7, 1, 10)
+	l.savePacks(held)
+	b := l.openInbox(disk)
+	requireRecords(t, b)
+	applyBlockAction(t, b, 0, inbox.ActionBlock)
+	l.AppendBlock()
+	testutil.RequireSuccess(t, inboxtest.ScanAllBlocks(b))
+	records := must.Get(readAllRecords(t, b))
+	if len(records) != 1 || !records[0].FollowsGap {
+		t.Fatalf("the inbox has %d records, expected the held one after a gap", len(records))
+	}
+	l.requireEqualRebuild(t, disk, records)
+}
+
+func TestBlockingDuringARebuildKeepsEarlierRecords(t *testing.T) {
+	l := newTestLedger(t)
+	earlier := l.saveRecords(0, 10)
+	b := must.Get(inbox.OpenReceived(l.GetOptions(ownIndex, memfs.New(1))))
+	applyBlockAction(t, b, 0, inbox.ActionBlock)
+	l.saveRecords(0, 10)
+	testutil.RequireSuccess(t, inboxtest.ScanAllBlocks(b))
+	requireRecords(t, b, earlier)
+	testutil.RequireSuccess(t, b.Close())
+}
+
 func TestPurgeKeepsEverythingOfOtherAuthors(t *testing.T) {
 	for seed := range uint64(8) {
 		l, disk, random := newTestLedger(t), memfs.New(seed), rand.New(rand.NewPCG(seed, 1))

@@ -152,7 +152,8 @@ func (s *Scanner) archiveBlock(transaction *archive.Transaction, block *openedBl
 			return err
 		}
 	}
-	if err := transaction.StoreRuns(block.Block, timeline.GetTime(block.Header.Round)); err != nil {
+	isBlocked := func(author uint32) bool { return s.isBlocked(author, block.Header.Height) }
+	if err := transaction.StoreRuns(block.Block, timeline.GetTime(block.Header.Round), isBlocked); err != nil {
 		return err
 	}
 	if err := s.coverBlock(transaction, block.Block); err != nil {
