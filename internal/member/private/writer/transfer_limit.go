@@ -3,7 +3,7 @@ package writer
 import "meridian.example/meridian/ledger"
 
 const (
-	// maxShortTransferSize is the largest content that may use the whole allowance, for about as long as a list.
+	// maxShortTransferSize is the largest content that may use nearly the whole allowance, for about as long as a list.
 	// A table's margin is sized for few lists at once, which transfers of an hour would often exceed.
 	maxShortTransferSize = 1 << 20
 	// The overflows of overflowEpisodeLength blocks have one cause, since a header acts some rounds later.
@@ -33,12 +33,13 @@ func (l *transferLimit) observeHeader(header *ledger.Header) {
 	}
 }
 
-// getWriteCount returns how many of a member's writeCount writes its short or its long transfers may use.
+// getWriteCount returns how many of a member's writeCount writes its short or its long transfers may use. A
+// recipient counts the entries of each block, so it sees the author's other writes only beyond the remainder.
 func (l *transferLimit) getWriteCount(writeCount int, isLong bool) int {
 	if isLong {
-		writeCount = (writeCount + 1) / 2
+		return max((writeCount+1)/2>>l.halvingCount, 1)
 	}
-	return max(writeCount>>l.halvingCount, 1)
+	return max(min(writeCount-writeCount/8, writeCount>>l.halvingCount), 1)
 }
 
 // selectTransfers returns the entries of documents for up to spareCount writes.

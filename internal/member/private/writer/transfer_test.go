@@ -91,6 +91,17 @@ func TestDocumentUsesOnlySpareWrites(t *testing.T) {
 	testutil.RequireEqual(t, "state of the large document", must.Get(h.writer.GetStatus(largeID)).State.IsFinal(), false)
 }
 
+func TestRecipientOfADocumentDoesNotSeeOneOtherWriteARound(t *testing.T) {
+	h := newArchiveHarness(t)
+	h.submitDocument(newDocument("bill.pdf", document.ChunkSize))
+	for index := range 6 {
+		if index%2 == 1 {
+			h.submitAll(newRecord(fmt.Sprint("live ", index), "member-2"))
+		}
+		testutil.RequireEqual(t, "entries of the document", h.runRounds(1)-index%2, ledger.DefaultWriteCount-1)
+	}
+}
+
 func TestOrderingKeyMakesRecordsWaitForADocument(t *testing.T) {
 	h := newArchiveHarness(t)
 	input, content := newDocument("bill.pdf", 20_000)
@@ -175,7 +186,7 @@ func TestDocumentFailsAsAWholeIfARecipientIsRevoked(t *testing.T) {
 func TestOverflowsHalveTheWritesOfDocumentsUntilTheyEnd(t *testing.T) {
 	var limit transferLimit
 	overflowHeights := []uint64{10, 11, 12, 50, 90, 130}
-	expectedCounts := map[uint64][2]int{9: {8, 4}, 12: {4, 2}, 50: {2, 1}, 130: {1, 1}, 130 + 2*transferRecoveryLength: {2, 1}, 130 + 4*transferRecoveryLength: {8, 4}}
+	expectedCounts := map[uint64][2]int{9: {7, 4}, 12: {4, 2}, 50: {2, 1}, 130: {1, 1}, 130 + 2*transferRecoveryLength: {2, 1}, 130 + 4*transferRecoveryLength: {7, 4}}
 	for height := range uint64(131 + 4*transferRecoveryLength) {
 		header := ledger.Header{Height: height, Table: ledger.TableDecoded}
 		if slices.Contains(overflowHeights, height) {

@@ -1,0 +1,28 @@
+# Sharing history
+
+**Problem.** A newly admitted surveyor could not be given earlier records. A disclosure file could be mailed, but that is observable, and its records are in no search.
+
+| Option | Verdict |
+| --- | --- |
+| Send only the entries' keys, and let the recipient read the blocks | 16 bytes an entry. But a new member has no old blocks, fetching them shows what it looks for, and a key opens the whole pack. |
+| Post each body again, with its author as a field | Proves nothing. |
+| One record for each proof | A proof can exceed a record's size, a share would have many statuses, and proofs of one pack repeat its header. |
+| **One document that holds the disclosure** | Chosen. It needs no new format, and the recipient runs the public verifier. |
+
+The share omits every transition, and the recipient verifies it with its own chain as the trusted checkpoint. Its size then does not grow with the roster's history, and retired server keys forge nothing.
+
+## In the recipient's archive
+
+Shared records are rows of the inbox with the cursor of the share and their own time, like [held records](record-format.md#order). Searches, links, custody and subscriptions therefore needed no change.
+The price is that the archive's longest delay becomes the age of the oldest shared record, so a search by time filters the rows of that period, at 44 bytes each.
+
+The evidence is stored as blobs, and not as entries and headers: a rollback and the recovery of the commit file take each header of the log for a block that the archive has scanned.
+
+- **A sharer must not pre-empt the author.** If the author's own copy were dropped as a repetition, a member could share a record early, wait until it is purged as a flooder, and so suppress it. The author's copy is listed again, and a disclosure skips the shared one.
+- Two shares can bring records of one pack. A disclosure may list a pack once, so it joins their claims.
+- The scan reads a share unattended. `{},` decodes to 330 bytes, so a message of 4 MB could have needed over 400 MB. It now has at most 65,536 values, and the lists of one pack.
+- A share is imported as it is verified. All or nothing would need a second pass, and each record before a false one is proved anyway.
+
+SHARE_RESULT
+
+What stands in the way: a proof is mostly hashes and signatures, which do not compress. Each share also makes the recipient verify the chain's transitions once, which a hostile member can repeat for two entries; blocking ends that.
