@@ -24,7 +24,7 @@ type Progress struct {
 type Estimate struct {
 	// Size is that of the content, in bytes.
 	Size int64 `json:"size"`
-	// Seconds assumes that the content does not compress, and that the member sends nothing but its documents.
+	// Seconds assumes that the member sends nothing but its documents.
 	Seconds int64 `json:"seconds"`
 }
 
@@ -86,7 +86,7 @@ func (c *Client) SubmitFileHash(ctx context.Context, submission Submission, file
 	return fetchJSON[EntryStatus](ctx, c, r)
 }
 
-// EstimateDocument tells how long a new document of size bytes would take.
+// EstimateDocument tells how long a new document of size bytes would take, if it does not compress.
 func (c *Client) EstimateDocument(ctx context.Context, size int64) (Estimate, error) {
 	r := request{path: "/v1/documents/estimate"}
 	setParameter(&r, "size", size)

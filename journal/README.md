@@ -16,6 +16,7 @@ and later pages can replace it. [docs/](../docs) describes the product. All revi
 - [Why an off-peak backlog drains slowly](off-peak-drain.md)
 - [Admission control](admission.md)
 - [Service under jamming](jamming.md)
+- [An alarm about a flooded table at every operator](flood-alarm.md)
 - [The pacing state across restarts](pacing-state.md)
 - [Named rounds: slowing down instead of failing](named-rounds.md)
 
@@ -70,6 +71,8 @@ and later pages can replace it. [docs/](../docs) describes the product. All revi
 - [Repeats and cancellations when the outbox may be old](restored-outbox.md)
 - [The archive and its search](archive.md)
 - [Subjects, links and custody](linked-records.md)
+- [Documents](documents.md)
+- [Sharing history](sharing.md)
 - [Blocking a sender](blocked-senders.md)
 - [Answers that say what they lack](incomplete-answers.md)
 - [Files that can be read in two ways](input-files.md)

@@ -20,3 +20,7 @@ have moved it. One dependence remains: above the limit on the number of holds th
 A failed purge does not stop the scan. A flood may have filled the disk, and the copy needs more space than the next block does.
 
 `blocked_sender` is the only omission that does not change the exit code. The member chose it, and it never ends, so every script would otherwise fail for ever.
+
+On `meridian dev`, one sender of compressible records added 19.9 MB to an inbox in 35 s. Blocking it took 0.8 s, and the purge 1.2 s, after which the directory had shrunk from 22 MB to 56 KB. Both times are mostly the wait for a block.
+The review found [three faults](bugs/blocking-a-sender.md), and that nothing showed who fills an inbox: incomplete packs and chunks are in no list. `inbox senders` reads the log for that. A counter for each sender
+would be quicker, but every rollback, recovery and purge would have to maintain it.

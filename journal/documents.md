@@ -49,11 +49,13 @@ Each overflow now halves the documents' share for 600 blocks. That depends on pu
 | Writes of 8 | 200 KB, three runs | What the recipient sees of other records |
 | --- | --- | --- |
 | 8 | 35.0, 35.0, 35.4 s | Every entry, and its round |
-| **7** | SEVEN_RESULT | Only the rounds with two or more entries |
+| **7** | 39.5, 40.0, 40.0 s | Only the rounds with two or more entries |
 | 6 | 46 s, calculated | Those with three or more. It misses the target of 45 s |
 | 6 to 8 at random | 40 s, calculated | Up to two entries are deniable, but a third of the rounds prove that there was none |
 
 The limit is 267 entries at 8 a second and one block, 34.4 s. Runs are `meridian submit --wait` on `meridian dev`, on three or four cores of an AMD EPYC.
+
+The estimate first ignored compression, and gave 21 minutes for a share that proceeded at the pace of 4. It now compresses each chunk with DEFLATE at its fastest level.
 
 What stands in the way: a record of 1 KB that does not compress has two entries, and shows. A list takes every spare write, and so has the same leak without this margin. Only a separate allowance for transfers would close it, and every member would pay for that in every round.
 The estimate ignores the author's other records, so it is too low for a member that uses more than the remainder.

@@ -50,7 +50,7 @@ The author's note holds its sequence number, the recipients, and a bit for each 
 recipient after the loss of an outbox.
 
 A record's fields are CBOR that omits zero values, with up to 1,024 bytes, so adding one changes no ID. A document can be a record whose fields hold its name, media type, size and digest, after records of run 0 whose
-fields hold that document's ID and an offset. The same record without parts is a salted hash, and a shared record is a body that holds a disclosure. Those three are not built.
+fields hold that document's ID and an offset. The same record without parts is a salted hash, and a shared record is a body that holds a disclosure. [Documents](documents.md) and [sharing](sharing.md) describe what was built.
 
 ## Trial decryption
 

@@ -23,6 +23,10 @@ The evidence is stored as blobs, and not as entries and headers: a rollback and 
 - The scan reads a share unattended. `{},` decodes to 330 bytes, so a message of 4 MB could have needed over 400 MB. It now has at most 65,536 values, and the lists of one pack.
 - A share is imported as it is verified. All or nothing would need a second pass, and each record before a false one is proved anyway.
 
-SHARE_RESULT
+| Share, on `meridian dev`, one run each | Disclosure | `share --wait` |
+| --- | --- | --- |
+| One container's 20 DCSA events, from a list of 2,000 | 54 KB | 6.0 s |
+| 20 events that were posted one by one | 93 KB | 10.0 s |
+| The whole list | 3.9 MB | Queued after 1.2 s; a quarter was saved after 57 s |
 
 What stands in the way: a proof is mostly hashes and signatures, which do not compress. Each share also makes the recipient verify the chain's transitions once, which a hostile member can repeat for two entries; blocking ends that.

@@ -73,7 +73,7 @@ func (s *memberSession) announceTransfers(statuses []client.EntryStatus) {
 	if current, err := s.client.GetEntry(s.ctx, last.ID, 0); err == nil && current.Progress != nil { // It covers the later documents too.
 		last = current
 	}
-	s.printNotice("Sending %s takes about %s, or less if it compresses. The node continues if this command stops, until 'meridian cancel'.",
+	s.printNotice("Sending %s takes about %s. The node continues if this command stops, until 'meridian cancel'.",
 		formatFileSize(unsavedSize), formatSeconds(last.Progress.RemainingSeconds))
 }
 

@@ -55,7 +55,7 @@ func (s *memberSession) shareRecords(share client.Share, shouldWait bool) error 
 	if err != nil {
 		return err
 	} else if result.Status == nil {
-		text := fmt.Sprintf("Records:\t%d\nSize:\t%s\nDuration:\tat most about %s\n", result.RecordCount, formatFileSize(result.Size), formatSeconds(result.Seconds))
+		text := fmt.Sprintf("Records:\t%d\nSize:\t%s\nDuration:\tabout %s\n", result.RecordCount, formatFileSize(result.Size), formatSeconds(result.Seconds))
 		return cmp.Or(s.printResult(result, text), s.checkOmissions(result.Omissions))
 	}
 	statuses := []client.EntryStatus{*result.Status}

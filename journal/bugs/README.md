@@ -270,6 +270,7 @@ Each page has the finder, the symptom, the cause, the fix, the test and the cost
 - [The wire test failed on two cores](wire-on-two-cores.md)
 - [The wire test lacked its events by chance](wire-coverage.md)
 - [The witness of a shorter branch stopped no server](fork-with-a-shorter-branch.md)
+- [Three faults of blocking a sender](blocking-a-sender.md)
 - [Two fixes for standbys were incomplete](incomplete-standby-fixes.md)
 - [Two promises that a lost outbox broke](held-after-a-new-key-file.md)
 - [Two leaks of sealed records that have no fix](sealing-limits.md)

@@ -9,12 +9,9 @@ import (
 )
 
 // The body of a record of document.KindChunk is its label, and then up to document.ChunkSize bytes of the content.
-const (
-	// ChunkLabelSize is the size of the result of ComputeChunkLabel.
-	ChunkLabelSize = len(ledger.Hash{})
-	// MaxChunkOverhead is the most by which the pack of one chunk exceeds its body.
-	MaxChunkOverhead = 160
-)
+
+// ChunkLabelSize is the size of the result of ComputeChunkLabel.
+const ChunkLabelSize = len(ledger.Hash{})
 
 // ComputeChunkLabel names a chunk of the record with requestID, which no key rotation changes. A chunk thus serves one
 // record, and an author cannot make many records out of one content.

@@ -148,11 +148,11 @@ func (h documentHandler) estimateDocument(r *request) error {
 	if r.parseErr != nil {
 		return r.parseErr
 	}
-	return r.WriteJSON(http.StatusOK, h.estimateTransfer(size))
+	return r.WriteJSON(http.StatusOK, h.estimateTransfer(size, size))
 }
 
-func (h documentHandler) estimateTransfer(size int64) client.Estimate {
-	return client.Estimate{Size: size, Seconds: countSeconds(h.node.Writer().EstimateTransfer(size))}
+func (h documentHandler) estimateTransfer(size, compressedSize int64) client.Estimate {
+	return client.Estimate{Size: size, Seconds: countSeconds(h.node.Writer().EstimateTransfer(size, compressedSize))}
 }
 
 func countSeconds(duration time.Duration) int64 { return int64(math.Ceil(duration.Seconds())) }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"net/http"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/document"
 	"meridian.example/meridian/internal/member/private/archive"
+	"meridian.example/meridian/internal/member/private/writer"
 	"meridian.example/meridian/internal/sequence"
 	"meridian.example/meridian/ledger"
 )
@@ -51,7 +53,11 @@ func (h documentHandler) shareMatches(r *request) error {
 	} else if result.RecordCount > maxRecordCount {
 		return newError(http.StatusConflict, "%d records match now, and max_record_count is %d; nothing was shared", result.RecordCount, maxRecordCount)
 	}
-	if result.Estimate = h.estimateTransfer(content.size); isDryRun {
+	compressedSize, err := writer.EstimateCompressedSize(io.NewSectionReader(content.file, 0, content.size))
+	if err != nil {
+		return err
+	}
+	if result.Estimate = h.estimateTransfer(content.size, compressedSize); isDryRun {
 		return r.WriteJSON(http.StatusOK, result)
 	}
 	// Recipients drop the records that they have, so a second copy is harmless and needs no search of lost blocks.

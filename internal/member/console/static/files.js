@@ -21,7 +21,7 @@ const HEADER_NAMES = {
 export async function describeTransferTime(size) {
   /** @type {{seconds: number}} */
   const { seconds } = await fetchJson(appendQuery("documents/estimate", { size }), { permission: "post" });
-  return `Sending it takes about ${formatDuration(seconds)}, and later posts can arrive before it. The node continues if you close this page.`;
+  return `Sending it takes about ${formatDuration(seconds)} unless it compresses, and later posts can arrive before it. The node continues if you close this page.`;
 }
 
 /**

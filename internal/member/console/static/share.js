@@ -50,7 +50,7 @@ async function proposeShare(query) {
   if (generation !== startGeneration) return;
   proposal = { path, recordCount, names: names.join(", ") };
   setContent("share-summary", `This sends ${formatCount(recordCount, "record")}, with proofs, to ${proposal.names}, and cannot be undone. `,
-    `It takes up to about ${formatDuration(seconds)}. ${formatOmissions(omissions)}`);
+    `It takes about ${formatDuration(seconds)}. ${formatOmissions(omissions)}`);
   getElement("share-proposal").hidden = false;
 }
 

@@ -11,6 +11,7 @@ import (
 	"meridian.example/meridian/internal/member/private/inbox"
 	"meridian.example/meridian/internal/member/private/inbox/inboxtest"
 	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/storage/datadir"
 	"meridian.example/meridian/internal/storage/vfs"
 	"meridian.example/meridian/internal/storage/vfs/memfs"
 	"meridian.example/meridian/internal/testutil"
@@ -82,6 +83,20 @@ func TestBlockingDuringARebuildKeepsEarlierRecords(t *testing.T) {
 	testutil.RequireSuccess(t, inboxtest.ScanAllBlocks(b))
 	requireRecords(t, b, earlier)
 	testutil.RequireSuccess(t, b.Close())
+}
+
+func TestBackupsKeepTheBlockedSenders(t *testing.T) {
+	l, disk, backup := newTestLedger(t), memfs.New(1), memfs.New(2)
+	b := l.openInbox(disk)
+	applyBlockAction(t, b, 0, inbox.ActionBlock)
+	testutil.RequireSuccess(t, b.Close())
+	for _, name := range must.Get(disk.List()) {
+		if datadir.GetBackupPolicy(datadir.InboxName+"/"+name) == datadir.PolicyCopied {
+			testutil.RequireSuccess(t, vfs.CopyFile(disk, backup, name))
+		}
+	}
+	l.saveRecords(0, 10)
+	requireRecords(t, l.openInbox(backup))
 }
 
 func TestPurgeKeepsEverythingOfOtherAuthors(t *testing.T) {

@@ -50,7 +50,7 @@ type ItemError struct {
 func (e *ItemError) Error() string { return e.Err.Error() }
 func (e *ItemError) Unwrap() error { return e.Err }
 
-// SubmissionInput is a document to be saved. It either is public or has recipients.
+// SubmissionInput is a record or an entry to be saved. It either is public or has recipients.
 type SubmissionInput struct {
 	IsPublic bool
 	// Recipients holds member names, in any order.

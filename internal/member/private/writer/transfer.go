@@ -4,7 +4,10 @@ package writer
 // and the recovery treat them like any other. The record is stored last, and no chunk is sent without it.
 
 import (
+	"bytes"
+	"compress/flate"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -15,6 +18,7 @@ import (
 	"meridian.example/meridian/internal/crypto/seal"
 	"meridian.example/meridian/internal/gate"
 	"meridian.example/meridian/internal/member/private/outbox"
+	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/ledger"
 )
 
@@ -23,7 +27,9 @@ const (
 	// wait of a concurrent submission.
 	storedChunkCount = 4
 	// transferTailRoundCount is the time from the last attempt of a chunk until the record is saved.
-	transferTailRoundCount = 5
+	transferTailRoundCount = 3
+	// chunkBytesPerEntry is the compressed content in each of the 64 entries of a full chunk.
+	chunkBytesPerEntry = document.ChunkSize / 64
 )
 
 // TransferProgress describes a pending document.
@@ -96,6 +102,7 @@ func (in *intake) storeChunks(record *outbox.Submission, manifest *document.Mani
 	}
 	requestID := record.GetRecord().ComputeRequestID(in.roster.getTrace().index)
 	var chunks []outbox.Submission
+	var estimator compressionEstimator
 	for index := range manifest.CountChunks() {
 		gate.Wait()
 		label := seal.ComputeChunkLabel(requestID, index)
@@ -107,7 +114,7 @@ func (in *intake) storeChunks(record *outbox.Submission, manifest *document.Mani
 		if err != nil {
 			return err
 		}
-		chunk.IsBatch, chunk.Transfer = true, record.Transfer
+		chunk.IsBatch, chunk.Transfer, chunk.CompressedSize = true, record.Transfer, estimator.estimateSize(body)
 		if chunks = append(chunks, chunk); len(chunks) == storedChunkCount || index == manifest.CountChunks()-1 {
 			if _, err := in.queueSubmissions(chunks, now); err != nil {
 				return err
@@ -116,6 +123,37 @@ func (in *intake) storeChunks(record *outbox.Submission, manifest *document.Mani
 		}
 	}
 	return nil
+}
+
+// compressionEstimator uses DEFLATE, which is a hundred times faster than the compressor of a pack and gains less.
+type compressionEstimator struct {
+	compressor *flate.Writer
+	output     bytes.Buffer
+}
+
+func (e *compressionEstimator) estimateSize(chunk []byte) int {
+	if e.output.Reset(); e.compressor == nil {
+		e.compressor = must.Get(flate.NewWriter(&e.output, flate.BestSpeed))
+	}
+	e.compressor.Reset(&e.output)
+	must.Get(e.compressor.Write(chunk))
+	must.Succeed(e.compressor.Close())
+	return min(e.output.Len(), len(chunk))
+}
+
+// EstimateCompressedSize returns an argument of EstimateTransfer.
+func EstimateCompressedSize(content io.Reader) (compressedSize int64, err error) {
+	var estimator compressionEstimator
+	for chunk := make([]byte, document.ChunkSize); err == nil; {
+		gate.Wait()
+		var size int
+		size, err = io.ReadFull(content, chunk)
+		compressedSize += int64(estimator.estimateSize(chunk[:size]))
+	}
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		err = nil
+	}
+	return compressedSize, err
 }
 
 // DeriveFileSalt returns the salt for the record of a file's hash. A repeated request gets the same one.
@@ -193,38 +231,39 @@ func (r *request) isAwaitingTransfer() bool {
 	}
 }
 
-// getUnsavedSize returns the bytes of the content that are in no block.
-func (t *transfer) getUnsavedSize() (size int64) {
+// measureRemainder returns the bytes of the content that are in no block, and an estimate of their compressed size.
+func (t *transfer) measureRemainder() (unsavedSize, compressedSize int64) {
 	for _, chunk := range t.chunks {
-		chunkSize := int64(int(chunk.bodySize) - seal.ChunkLabelSize)
+		size, compressed := int64(int(chunk.bodySize)-seal.ChunkLabelSize), int64(chunk.compressedSize)
 		if len(chunk.packs) > 0 {
-			chunkSize = chunkSize * int64(chunk.packs[0].remainingCount) / int64(len(chunk.packs[0].entries))
+			remainingCount := int64(chunk.packs[0].remainingCount)
+			size, compressed = size*remainingCount/int64(len(chunk.packs[0].entries)), remainingCount*chunkBytesPerEntry
 		}
-		size += chunkSize
+		unsavedSize, compressedSize = unsavedSize+size, compressedSize+compressed
 	}
-	return size
+	return unsavedSize, compressedSize
 }
 
-// EstimateTransfer returns the time until a new document of size bytes is saved, if it does not compress, the
-// present limits last, and the member sends nothing but the documents that precede it.
-func (s *sender) EstimateTransfer(size int64) time.Duration {
+// EstimateTransfer returns the time until a new document of size bytes, which compresses to compressedSize, is saved,
+// if the present limits last and the member sends nothing but the documents that precede it.
+func (s *sender) EstimateTransfer(size, compressedSize int64) time.Duration {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.estimateRemainingTime(s.countTransferRounds(size, size), func(t *transfer) bool { return t.Size <= size })
+	return s.estimateRemainingTime(s.countTransferRounds(size, compressedSize), func(t *transfer) bool { return t.Size <= size })
 }
 
-// countTransferRounds returns the used rounds that unsavedSize bytes of a content of size bytes take. An admission
+// countTransferRounds returns the used rounds that compressedSize bytes of a content of size bytes take. An admission
 // that an overflow has lowered recovers within a minute, so it does not count.
-func (s *sender) countTransferRounds(size, unsavedSize int64) float64 {
-	const entrySize = float64(seal.EntryDataSize*document.ChunkSize) / float64(document.ChunkSize+seal.ChunkLabelSize+seal.MaxChunkOverhead)
-	return float64(unsavedSize) / entrySize / float64(s.transferLimit.getWriteCount(s.view.Tip.Configuration.Parameters.WriteCount, size > maxShortTransferSize))
+func (s *sender) countTransferRounds(size, compressedSize int64) float64 {
+	return float64(compressedSize) / chunkBytesPerEntry / float64(s.transferLimit.getWriteCount(s.view.Tip.Configuration.Parameters.WriteCount, size > maxShortTransferSize))
 }
 
 // estimateRemainingTime is the time of roundCount used rounds after the transfers for which isEarlier holds.
 func (s *sender) estimateRemainingTime(roundCount float64, isEarlier func(*transfer) bool) time.Duration {
 	for _, t := range s.queue.transfers {
 		if t.record != nil && isEarlier(t) {
-			roundCount += s.countTransferRounds(t.Size, t.getUnsavedSize())
+			_, compressedSize := t.measureRemainder()
+			roundCount += s.countTransferRounds(t.Size, compressedSize)
 		}
 	}
 	roundDuration := s.transferLimit.gap.GetRounds() * float64(s.view.Tip.Configuration.Parameters.RoundDuration)
@@ -242,9 +281,9 @@ func (s *sender) addTransferProgress(status *Status, stored *outbox.Request) {
 	if t == nil || t.record == nil || t.record.number != stored.Number {
 		return
 	}
-	unsavedSize := t.getUnsavedSize()
+	unsavedSize, compressedSize := t.measureRemainder()
 	isEarlier := func(other *transfer) bool { return len(t.chunks) > 0 && compareUrgency(other.record, t.record) < 0 }
-	status.Transfer = &TransferProgress{SavedSize: t.Size - unsavedSize, Size: t.Size, RemainingTime: s.estimateRemainingTime(s.countTransferRounds(t.Size, unsavedSize), isEarlier)}
+	status.Transfer = &TransferProgress{SavedSize: t.Size - unsavedSize, Size: t.Size, RemainingTime: s.estimateRemainingTime(s.countTransferRounds(t.Size, compressedSize), isEarlier)}
 	if len(t.chunks) > 0 && slices.Contains([]Reason{ReasonBacklog, ReasonHeld, ReasonOrderingKey}, status.Reason) {
 		status.Reason = ReasonTransferring
 	}

@@ -51,7 +51,7 @@ func (h *harness) expectDocuments(expected ...SubmissionInput) {
 func TestDocumentIsOneRecordWhoseProgressMeetsItsEstimate(t *testing.T) {
 	h := newArchiveHarness(t)
 	input, content := newDocument("bill.pdf", 200_000)
-	estimate := h.writer.EstimateTransfer(int64(len(content)))
+	estimate := h.writer.EstimateTransfer(int64(len(content)), must.Get(EstimateCompressedSize(bytes.NewReader(content))))
 	id, entryCount, roundCount := h.submitDocument(input, content).ID, 0, 0
 	for savedSize := int64(-1); h.writer.GetQueuedCount() > 0; roundCount++ {
 		progress := must.Get(h.writer.GetStatus(id)).Transfer
