@@ -8,11 +8,12 @@ import (
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/protocol/capacity"
 	"meridian.example/meridian/internal/server/worker"
+	"meridian.example/meridian/ledger"
 )
 
 const (
 	// minMeasurementDuration is the least time over which the use of resources is averaged.
-	minMeasurementDuration = 1500 * time.Millisecond
+	minMeasurementDuration = 900 * time.Millisecond
 	// overloadRoundCount is the number of rounds with a symptom, of the last 16, that make an overload.
 	overloadRoundCount = 4
 	// saturatedUse is the share of busy processors that is a symptom while rounds fail.
@@ -67,6 +68,18 @@ func (s *Server) discountStall() {
 	}
 }
 
+// isSaturated reports whether this server's processors have no idle time, or those of both other groups'
+// aggregators. A stand-alone worker hears only its own group's.
+func (s *Server) isSaturated() bool {
+	isFull := func(load protocol.ServerLoad) bool { return capacity.GetUse(load).Processors >= saturatedUse }
+	hasFullAggregator := func(offset uint8) bool {
+		aggregator, isElected := s.detector.GetCurrentAggregator((s.identity.Self.Group + offset) % ledger.GroupCount)
+		load, _ := s.detector.GetLoad(aggregator)
+		return isElected && isFull(load)
+	}
+	return isFull(s.diagnostics.load) || hasFullAggregator(1) && hasFullAggregator(2) || s.replica == nil && hasFullAggregator(0)
+}
+
 // computeLinkLag expresses the excess of slow transfers as a part of roundDuration.
 func computeLinkLag(backlog worker.Backlog, roundDuration time.Duration) time.Duration {
 	excessCount := backlog.SlowCount - max(2, backlog.TotalCount/toleratedSlowDivisor)
@@ -89,17 +102,20 @@ func (s *Server) measureLag() time.Duration {
 // measureLoad updates the server's load after the report deadline of each used round.
 func (s *Server) measureLoad(now time.Duration) {
 	m, round := &s.diagnostics.loadMonitor, s.supervision.overdueRound
-	if !s.isServing || round == m.round || !s.worker.IsRoundUsed(round) {
+	if !s.isServing || round == m.round {
 		return
 	}
-	m.round, m.load.LinkRate = round, uint64(s.worker.GetLinkRate())
 	gap := s.worker.GetSchedule().GetRecentGap()
-	m.load.MemberCount, m.load.OverdueCount = s.worker.CountMembers(round)
-	m.load.IsUpgradeStaged, m.load.StagedMemberCount = s.isUpgradeStaged.Load(), s.worker.CountStagedMembers(round)
 	if s.options.MeasureResources != nil && now-m.measurementTime >= minMeasurementDuration {
 		m.load.ResourceUse = s.options.MeasureResources()
 		m.measurementTime, m.load.Gap = now, gap
 	}
+	if m.round = round; !s.worker.IsRoundUsed(round) {
+		return
+	}
+	m.load.LinkRate = uint64(s.worker.GetLinkRate())
+	m.load.MemberCount, m.load.OverdueCount = s.worker.CountMembers(round)
+	m.load.IsUpgradeStaged, m.load.StagedMemberCount = s.isUpgradeStaged.Load(), s.worker.CountStagedMembers(round)
 	sample := roundSample{
 		duration: now - m.roundTime, stalledDuration: m.stalledDuration,
 		isLedgerSlow: len(s.supervision.diagnoses) > 1 || gap > 0, isEjected: m.wasAvailable && s.detector.IsEjected(s.identity.Self),

@@ -13,7 +13,7 @@ import (
 // the groups that asked for it in candidate, the latest one that this server has seen decided.
 func (s *Server) checkGap(candidate *protocol.Candidate) {
 	schedule := s.worker.GetSchedule()
-	if schedule.GetGap() == 1 {
+	if !schedule.IsPaced() {
 		s.recorder.ClearAlarm(telemetry.AlarmLongerRounds)
 	}
 	if !schedule.IsGapLasting() {
@@ -23,10 +23,10 @@ func (s *Server) checkGap(candidate *protocol.Candidate) {
 	if candidate != nil {
 		var requests []string
 		for group := range ledger.GroupCount {
-			requests = append(requests, fmt.Sprintf("%s asks for %s", s.tip.Configuration.Groups[group].Name, candidate.Requests[group].Gap))
+			requests = append(requests, fmt.Sprintf("%s asks for a lead of %d rounds", s.tip.Configuration.Groups[group].Name, candidate.Requests[group].LeadRounds))
 		}
 		cause += " (" + strings.Join(requests, ", ") + ")"
 	}
 	s.recorder.RaiseAlarm(telemetry.AlarmLongerRounds, telemetry.UnknownGroup, fmt.Sprintf(
-		"the ledger uses one round in %g, because rounds were late at %s: records wait longer, and padding hides less", schedule.GetGap(), cause))
+		"the ledger uses one round in %g, because rounds were late at %s: records wait longer, and padding hides less", schedule.GetGap().GetRounds(), cause))
 }

@@ -163,7 +163,7 @@ func New(options Options) (*Server, error) {
 	s.elector = liveness.NewElector(s.detector)
 	s.worker = worker.New(worker.Options{
 		Host: options.Host, Clock: s.clock, Recorder: s.recorder, Send: s.send,
-		GetAggregator: s.detector.GetAggregator, IsCongested: s.detector.IsStillCongested, LinkOptions: options.LinkOptions,
+		GetAggregator: s.detector.GetAggregator, GetQueueDelay: s.detector.GetQueueDelay, LinkOptions: options.LinkOptions,
 	})
 	s.fetcher = catchup.NewFetcher(catchup.FetcherOptions{
 		Host: options.Host, Logger: s.recorder.Logger, Keys: options.Keyring.SigningKeys,

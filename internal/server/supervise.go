@@ -107,6 +107,7 @@ func (s *Server) buildBlockRequest(now time.Duration) *protocol.BlockRequest {
 }
 
 func (s *Server) updateReadiness() {
+	s.detector.SetOverload(s.worker.HasBacklog(), s.isSaturated())
 	_, isQuorumLost := s.detector.FindGroupWithoutQuorum()
 	if !isQuorumLost {
 		s.detector.SynchronizeClock(s.getClockFloor())

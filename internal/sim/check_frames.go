@@ -158,7 +158,10 @@ func (s *simulation) observeMessage(c *socket, body []byte) {
 		s.logf("%s > %s: %.400s", p.machine.name, c.remote.name, omittedJSON.ReplaceAll(must.Get(json.Marshal(message)), nil))
 	}
 	switch {
+	case message.AuditList != nil:
+		p.listedRound = message.AuditList.Round
 	case message.AuditBundle != nil:
+		p.listedRound = message.AuditBundle.Round
 		s.rounds.recordBundle(p.machine.group, message.AuditBundle)
 	case message.KeyAnnouncement != nil:
 		s.rounds.recordKeys(p.machine.group, message.KeyAnnouncement)

@@ -49,7 +49,7 @@ func TestBugsInNamedRoundsAreDetected(t *testing.T) {
 		edit     testutil.Edit
 	}{
 		"barrier counts round durations": {PropertyRetry, testutil.ReplaceSource("internal/member/public/barrier.go", "round, namedRounds)", "round, 0*namedRounds)")},
-		"header drops named rounds":      {PropertyAgreement, testutil.ReplaceSource("internal/protocol/admission/naming.go", "fillRounds(named, lead), 0", "0, 0")},
+		"header drops named rounds":      {PropertyAgreement, testutil.ReplaceSource("internal/protocol/admission/naming.go", "= named | uint32(", "= uint32(")},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -3,6 +3,8 @@ package sim
 import (
 	"cmp"
 	"time"
+
+	"meridian.example/meridian/internal/protocol"
 )
 
 const (
@@ -30,6 +32,17 @@ func (r *resource) serveBytes(now time.Duration, byteCount int) (duration time.D
 	r.idleTime, r.byteCount = max(r.idleTime, now)+duration, r.byteCount+byteCount
 	r.busyDuration += duration
 	return duration
+}
+
+// newResourceMeter returns a server.Options.MeasureResources for m, whose processor is one core.
+func (m *machine) newResourceMeter() func() protocol.ResourceUse {
+	getBusyDuration := func(r *resource) time.Duration { return r.busyDuration - max(0, r.idleTime-m.sim.now) }
+	startTime, startDuration := m.sim.now, getBusyDuration(&m.processor)
+	return func() protocol.ResourceUse {
+		elapsed, busyDuration := max(1, m.sim.now-startTime), getBusyDuration(&m.processor)-startDuration
+		startTime, startDuration = m.sim.now, startDuration+busyDuration
+		return protocol.ResourceUse{CoreCount: 1, BusyMillicores: uint32(1000 * busyDuration / elapsed)}
+	}
 }
 
 // packet is a part of a frame.

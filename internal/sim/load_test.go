@@ -22,7 +22,7 @@ var loadScenarios = map[string]loadScenario{
 	"one slow link causes no gap":         {3, scaledMemberCount, false, oneSlowLink, 12 * time.Second, withLimits(3*time.Second, 8*time.Second, 0)},
 	"returning members stop no rounds":    {5, scaledMemberCount, true, memberLoss, 20 * time.Second, withLimits(recoveryLimits.Delay, 4*time.Second, 0)},
 	"far members return over lossy paths": {5, scaledMemberCount, true, memberLoss, time.Minute, withLimits(recoveryLimits.Delay, 4*time.Second, 0)},
-	"stall moves no members":              {3, scaledMemberCount, false, processorStall, 5 * time.Second, RecoveryCost{4 * time.Second, 4 * time.Second, 3, 0.5, 0.5}},
+	"stall moves no members":              {3, scaledMemberCount, false, processorStall, 5 * time.Second, RecoveryCost{4 * time.Second, 5 * time.Second, 0, 0.5, 0.5}},
 	"slow processors use fewer rounds":    {3, scaledMemberCount, false, slowProcessors, 20 * time.Second, withLimits(recoveryLimits.Delay, 10*time.Second, unlimitedCount)},
 	"slow links of a large roster decide": {3, scaledMemberCount, false, slowLinks, 24 * time.Second, withLimits(recoveryLimits.Delay, 16*time.Second, unlimitedCount)},
 	"slow links of a small roster decide": {3, 12, false, slowLinks, 30 * time.Second, withLimits(recoveryLimits.Delay, 16*time.Second, unlimitedCount)},

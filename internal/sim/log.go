@@ -22,7 +22,7 @@ func (h logHandler) WithAttrs([]slog.Attr) slog.Handler { return h }
 func (h logHandler) WithGroup(string) slog.Handler      { return h }
 
 func (h logHandler) Enabled(_ context.Context, level slog.Level) bool {
-	return level >= slog.LevelInfo || h.machine.sim.options.LogsFrames
+	return level >= slog.LevelInfo || h.machine.sim.options.Log != nil
 }
 
 func (h logHandler) Handle(_ context.Context, record slog.Record) error {

@@ -151,8 +151,8 @@ var otherMutations = []mutation{
 	newMutation("worker is silent while it has a backlog", PropertyRecovery, testutil.ReplaceSource(
 		"internal/server/worker/fanout.go", "w.notifyMissingMembers(round)", "",
 	)).withScenario("TestLoadScenarios/stall_moves_no_members"),
-	newMutation("worker requests no gap", PropertyRecovery, testutil.ReplaceSource(
-		"internal/protocol/admission/controller.go", "max(c.gap, gap), 0", "0*gap, 0",
+	newMutation("worker requests no lead", PropertyRecovery, testutil.ReplaceSource(
+		"internal/protocol/admission/request.go", "if lead <= window ||", "if true ||",
 	)).withScenario("TestServiceTargets/near_processors_at_60%"),
 	newMutation("member uses a round twice", PropertyTraffic, testutil.ReplaceSource(
 		"internal/member/public/submit.go", " && round > s.getLastRound(round)", "",

@@ -14,7 +14,6 @@ import (
 // overloadTargets have one finite limit each.
 var overloadTargets = map[string]loadScenario{
 	"block_gap":      {3, 12, false, slowLinks, 30 * time.Second, RecoveryCost{never, 8 * time.Second, unlimitedCount, unlimitedCount, unlimitedCount}},
-	"brief_stall":    {3, scaledMemberCount, false, processorStall, 5 * time.Second, RecoveryCost{4 * time.Second, never, 0, unlimitedCount, unlimitedCount}},
 	"worker_changes": {3, 12, false, processorStall, time.Minute, RecoveryCost{never, never, unlimitedCount, recoveryLimits.WorkerChanges, unlimitedCount}},
 }
 
@@ -50,12 +49,6 @@ func TestStarvedProcessorsCauseFewWorkerChanges(t *testing.T) {
 func TestKnownIssueOverloadExceedsRecoveryTargets(t *testing.T) {
 	testutil.SkipIfShort(t)
 	output, err := runOverloadTarget(t, "block_gap")
-	expectExcessCost(t, output, err)
-}
-
-func TestKnownIssueBriefStallLeavesOutRounds(t *testing.T) {
-	testutil.SkipIfShort(t)
-	output, err := runOverloadTarget(t, "brief_stall")
 	expectExcessCost(t, output, err)
 }
 

@@ -65,6 +65,8 @@ type process struct {
 	reads []pendingRead
 	// releasedHeight is the height of the latest decryption shares that were sent.
 	releasedHeight uint64
+	// listedRound is the round of the latest audit list that was sent.
+	listedRound uint64
 	// lastMessage is the latest server message that was checked.
 	lastMessage []byte
 	// latePartRound is the round of the latest late part, which may be a probe.
@@ -136,6 +138,9 @@ func (p *process) openNode() (err error) {
 	options := server.Options{Genesis: genesis, Keyring: &p.keyring, BootstrapAddresses: addresses, Host: p, Random: random, Logger: logger}
 	options.RequestStripes = func() { p.scheduleTick(0) }
 	options.FanoutRate, options.GetBusyDuration = m.declaredRate, func() time.Duration { return m.processor.busyDuration }
+	if m.processor.rate > 0 {
+		options.MeasureResources = m.newResourceMeter()
+	}
 	if m.role == RoleReplica {
 		if options.Storage, err = replica.OpenStorage(m.disk, genesis); err != nil {
 			return err

@@ -175,8 +175,8 @@ func (c *socket) scaleSize(size int) int {
 func (c *socket) useProcessor(frame segment) {
 	p, size := c.owner, len(frame.body)
 	if header, _, _ := protocol.DecodeHeader[protocol.SubmissionHeader](frame.body); protocol.IsSharePart(frame.kind) &&
-		header.Round <= protocol.GetOverdueRound(p.sim.fixture.Genesis.Configuration, p.WallTime()) {
-		size /= 2 // The part is read and decrypted, but not expanded.
+		header.Round <= p.listedRound {
+		size /= 2 // The round is closed, so the part is read and decrypted, but not expanded.
 	}
 	if duration := p.machine.processor.serveBytes(p.sim.now, c.scaleSize(size)); duration > 0 && c.remote.role != RoleMember {
 		p.resumeTime = p.getTime() + duration

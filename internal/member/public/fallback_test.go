@@ -72,8 +72,8 @@ func TestWriterLearnsEachRoundInTime(t *testing.T) {
 			if round := s.getView().NextRound; round != previous.NextRound {
 				announceTimes[round] = tickTime
 			}
-			if announceTime, isKnown := announceTimes[s.sender.takenRound]; s.sender.takenRound > lastUnobservedRound && (!isKnown || configuration.RoundStart(s.sender.takenRound).Sub(announceTime) < configuration.Parameters.RoundDuration/8) {
-				t.Fatalf("round %d was announced at %v, expected an eighth of a round before its start", s.sender.takenRound, announceTime)
+			if announceTime, isKnown := announceTimes[s.sender.takenRound]; s.sender.takenRound > lastUnobservedRound && (!isKnown || configuration.RoundStart(s.sender.takenRound).Sub(announceTime) < configuration.Parameters.RoundDuration/2) {
+				t.Fatalf("round %d was announced at %v, expected half a round before its start", s.sender.takenRound, announceTime)
 			}
 		}
 	}

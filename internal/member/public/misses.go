@@ -64,7 +64,7 @@ func (l *links) weighMiss(round uint64, headers *headerHistory) (weight int, isK
 		return penaltyWeight, true
 	case round > headers.latest[0].round:
 		return 0, false
-	case !hasBlock || sent.wasStalled || !isNormal && (headers.schedule.GetGap() > 1 || l.isOverloadShared()):
+	case !hasBlock || sent.wasStalled || !isNormal && (headers.schedule.IsPaced() || l.isOverloadShared()):
 		return 0, true
 	case !isNormal || sent.hasLossyPath || bits.OnesCount8(sent.tardyGroups) > 1:
 		return doubtfulWeight, true

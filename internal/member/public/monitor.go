@@ -187,7 +187,7 @@ func (m *monitor) checkTables(state *chainState) {
 		}
 	}
 	if schedule := &state.headers.schedule; schedule.IsGapLasting() {
-		m.recordCondition(AlarmStride, "the ledger uses only one round in %g, because rounds were late at two or more groups: records wait longer, and padding hides less", schedule.GetGap())
+		m.recordCondition(AlarmStride, "the ledger uses only one round in %g, because rounds were late at two or more groups: records wait longer, and padding hides less", schedule.GetGap().GetRounds())
 	}
 }
 

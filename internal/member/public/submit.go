@@ -90,7 +90,7 @@ func (n *Node) isRoundUsed(round uint64) bool { return n.links.getSchedule().IsU
 func (n *Node) followHeaders(state *chainState) {
 	s, configuration, hasAdvanced := n.sender, state.tip.Configuration, n.links.headers.advance(state)
 	n.links.headers.advanceNewest(state)
-	imminentRound := max(s.checkedRound, configuration.RoundAt(n.clock.Now().Add(s.getLead()+configuration.Parameters.RoundDuration/8)))
+	imminentRound := max(s.checkedRound, configuration.RoundAt(n.clock.Now().Add(s.getLead()+configuration.Parameters.RoundDuration/2)))
 	if next := s.nextRound.Load(); next > imminentRound && next != n.findNextRound(imminentRound) {
 		n.scheduleEarlyParts(state, imminentRound)
 		n.announceRound(n.findNextRound(imminentRound))
@@ -108,7 +108,7 @@ func (n *Node) scheduleEarlyParts(state *chainState, round uint64) {
 	if s.earlyRound != next {
 		parameters := configuration.Parameters
 		// A longer wait is for the queues to drain, or for a header that may change the round.
-		distance := min(next-round, max(2, state.getInterval(), 1<<n.links.headers.getFallbackShift()))
+		distance := min(next-round, max(2, state.getInterval()))
 		offsets := computeSendOffsets(parameters, distance, n.links.estimatePath(parameters), s.getLead(), n.links.state.Load().latePartsDuration, s.seed)
 		s.targetLead = offsets.lateLead
 		s.earlyTime.Store(configuration.RoundStart(next).Add(-offsets.earlyLead).UnixNano())

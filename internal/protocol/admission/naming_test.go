@@ -60,13 +60,15 @@ func TestNamesFollowTheRequest(t *testing.T) {
 		request     admission.Request
 		expected    uint32
 	}{
-		"every round":                  {0b111, 101, admission.Request{LeadRounds: 2}, 0b111},
-		"late header without a gap":    {0b111, 101, admission.Request{LeadRounds: 9}, 0b111},
-		"after a pause":                {0b111, 150, admission.Request{LeadRounds: 2}, 0b111},
-		"start of a gap":               {0b111, 101, admission.Request{Gap: 2, LeadRounds: 2}, 0b1011},
-		"late header drains the queue": {0b111, 101, admission.Request{Gap: 2, LeadRounds: 4}, 0b100011},
-		"end of a gap":                 {0b101010, 102, admission.Request{LeadRounds: 2}, 0b1110},
-		"end of a gap, too late":       {0b101010, 102, admission.Request{LeadRounds: 3}, 0b11010},
+		"every round":               {0b111, 101, admission.Request{LeadRounds: 3}, 0b111},
+		"late header":               {0b111, 101, admission.Request{LeadRounds: 5}, 0b10011},
+		"after a pause":             {0b111, 150, admission.Request{LeadRounds: 3}, 0b111},
+		"late header after a pause": {0b111, 150, admission.Request{LeadRounds: 4}, 0b111000},
+		"start of a gap":            {0b111, 101, admission.Request{Gap: 2, LeadRounds: 2}, 0b1011},
+		"late header in a gap":      {0b101010, 102, admission.Request{Gap: 2, LeadRounds: 8}, 0b10001010},
+		"end of a gap":              {0b101010, 102, admission.Request{LeadRounds: 3}, 0b1110},
+		"end of a long gap":         {0b100001000, 104, admission.Request{LeadRounds: 3}, 0b11100},
+		"last round of a gap":       {0b1000, 104, admission.Request{LeadRounds: 3}, 0b11100},
 	} {
 		schedule, header := admission.NewSchedule(parameters).Append(&ledger.Header{Height: 7, Round: 100, NamedRounds: test.namedRounds}), &ledger.Header{Height: 8, Round: test.round}
 		schedule.NameRounds(header, time.Second, test.request)

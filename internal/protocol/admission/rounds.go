@@ -88,31 +88,40 @@ func (s *Schedule) GetReportDeadline(p ledger.Parameters, round uint64) time.Dur
 	return s.GetInterval(p, round) - p.RoundDuration*15/100
 }
 
-// GetGap returns the mean distance between used rounds that the latest header demands. It
-// exceeds 1 only while the ledger lacks capacity.
-func (s *Schedule) GetGap() float64 { return s.decisions[0].gap.GetRounds() }
+// GetGap returns the mean distance between the rounds that the latest header names. It exceeds 1 only
+// while the ledger lacks capacity.
+func (s *Schedule) GetGap() ledger.Gap { return s.decisions[0].getMeanGap() }
 
 // IsPaced reports whether the latest header has a gap, or leaves out a round among those that it names.
-func (s *Schedule) IsPaced() bool { return IsPaced(s.decisions[0].gap, s.decisions[0].namedRounds) }
+func (s *Schedule) IsPaced() bool { return s.GetGap() > 0 }
 
 // IsPaced reports whether a header with these fields leaves out rounds.
 func IsPaced(gap ledger.Gap, namedRounds uint32) bool {
 	return gap > 0 || namedRounds&(namedRounds+1) != 0
 }
 
+// GetLastNamedRound returns the last round that the latest header names.
+func (s *Schedule) GetLastNamedRound() uint64 { return s.decisions[0].getLastRound() }
+
 // GetRecentGap returns the highest gap among the headers that may have named the present rounds.
 func (s *Schedule) GetRecentGap() (gap ledger.Gap) {
 	for _, d := range s.decisions[:Lag] {
-		gap = max(gap, d.gap)
+		gap = max(gap, d.getMeanGap())
 	}
 	return gap
 }
 
-// IsGapLasting reports whether at least half of the retained headers have a gap, the latest included.
-func (s *Schedule) IsGapLasting() bool {
-	count := 0
+// countPacedHeaders returns the number of retained headers that leave out rounds.
+func (s *Schedule) countPacedHeaders() (count int) {
 	for _, d := range s.decisions {
-		count += int(min(d.gap, 1))
+		count += int(min(d.getMeanGap(), 1))
 	}
-	return s.decisions[0].gap > 0 && 2*count >= HistoryLength
+	return count
+}
+
+// IsGapLasting reports whether the latest header leaves out rounds, and either half of the retained ones
+// do, or it leaves out as many rounds as there are retained headers.
+func (s *Schedule) IsGapLasting() bool {
+	named := s.decisions[0].namedRounds
+	return s.IsPaced() && 2*s.countPacedHeaders() >= HistoryLength || bits.Len32(named)-bits.OnesCount32(named) >= HistoryLength
 }

@@ -1,8 +1,8 @@
 // Package admission decides which rounds are used, and keeps the number of real attempts within a
 // table's fixed count without anybody knowing that number.
 //
-// Every block header carries a write rate and names the next used rounds. Each worker's Controller
-// requests a gap between them. Replicas derive the header from the median request with
+// Every block header carries a write rate and names the next used rounds. Each worker derives a request from
+// the delay of blocks with Schedule.ComputeRequest. Replicas derive the header from the median request with
 // Schedule.NameRounds and Schedule.ComputeRate. All nodes look rounds up in a Schedule.
 // docs/protocol.md is the specification.
 package admission
@@ -55,6 +55,15 @@ type scheduledRate struct {
 
 // getLastRound returns the last round that d names, or its own.
 func (d *decision) getLastRound() uint64 { return d.round + uint64(bits.Len32(d.namedRounds)) }
+
+// getMeanGap returns the gap of d, or the mean distance between its named rounds, rounded up, if it has none.
+func (d *decision) getMeanGap() ledger.Gap {
+	count := bits.OnesCount32(d.namedRounds)
+	if d.gap > 0 || count == 0 {
+		return d.gap
+	}
+	return min(ledger.Gap((2*(bits.Len32(d.namedRounds)-count)+count-1)/count), ledger.MaxGap)
+}
 
 // getLastKnownRound returns the last round whose rate no later header can change.
 func (d *decision) getLastKnownRound() uint64 { return max(d.getLastRound(), d.round+Lag) }

@@ -4,11 +4,15 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/server/telemetry"
 	"meridian.example/meridian/ledger"
 )
+
+// minOverloadTimeout is the least wait for the remaining lists while most workers are overloaded.
+const minOverloadTimeout = time.Second
 
 // isForOtherConfiguration reports whether the signer of list is a change behind or
 // ahead of this replica, which is no reason for an alarm.
@@ -69,9 +73,9 @@ func (a *Aggregator) hasEnoughLists(r *round) bool {
 	deadline := a.Configuration.RoundStart(r.number).Add(parameters.SubmissionDeadline)
 	waitDuration := min(now.Sub(deadline), now.Sub(r.firstListTime))
 	timeout := parameters.RoundDuration / 4
-	if computeRequest(slices.Collect(maps.Values(r.lists))).Gap > 0 {
+	if uint64(computeRequest(slices.Collect(maps.Values(r.lists))).LeadRounds) > protocol.GetAttemptWindow(parameters.RoundDuration) || a.GetSchedule().IsPaced() {
 		// Most workers are overloaded, so the others get a multiple of their delay.
-		timeout = max(timeout, r.majorityTime.Sub(deadline)*5/2)
+		timeout = max(minOverloadTimeout, parameters.RoundDuration, r.majorityTime.Sub(deadline)*5/2)
 	}
 	return lacksOnlyEjected || waitDuration > timeout
 }

@@ -15,6 +15,11 @@ const (
 	peakHalfLife = 4 * time.Second
 	// congestedDelay is the typical delay from which the network is congested.
 	congestedDelay = 300 * time.Millisecond
+	// saturatedDelay is the least delay of queues if the processors have no idle time. The kernel favors a
+	// server's short steps, so its heartbeats stay timely while other work waits.
+	saturatedDelay = 500 * time.Millisecond
+	// backlogTimeout covers several retransmission timeouts in a row.
+	backlogTimeout = 4 * time.Second
 	// loadLifetime is how long a peer's load counts. It outlasts the peer's liveness, because an
 	// overloaded server's heartbeats have gaps.
 	loadLifetime = 10 * time.Second
@@ -69,8 +74,12 @@ func (p *peer) getCurrentDelay(now time.Duration) time.Duration {
 // computeTypicalValue returns the lower median of getValue over the other replicas that this server is linked
 // to. On a replica, no single group can raise it.
 func (d *Detector) computeTypicalValue(getValue func(*peer) time.Duration) time.Duration {
+	return d.computeMedianValue(d.listLinkedGroups(), getValue)
+}
+
+func (d *Detector) computeMedianValue(groups []uint8, getValue func(*peer) time.Duration) time.Duration {
 	values := make([]time.Duration, 0, ledger.GroupCount*ledger.MaxReplicaCount)
-	for _, group := range d.listLinkedGroups() {
+	for _, group := range groups {
 		for _, id := range d.identity.ListGroupReplicas(group) {
 			if p := d.findPeer(id); p != nil {
 				values = append(values, getValue(p))
@@ -97,13 +106,39 @@ func (d *Detector) GetTypicalDelay() time.Duration {
 	return d.computeTypicalValue(func(p *peer) time.Duration { return p.delay.peak.getValue(now) })
 }
 
+// getOtherGroupsDelay is the lower of the two other groups' GetTypicalDelay. Only a replica may call it.
+func (d *Detector) getOtherGroupsDelay() time.Duration {
+	now, delay := d.source.Now(), maxFailureTimeout
+	for offset := uint8(1); offset < ledger.GroupCount; offset++ {
+		group := (d.identity.Self.Group + offset) % ledger.GroupCount
+		delay = min(delay, d.computeMedianValue([]uint8{group}, func(p *peer) time.Duration { return p.delay.peak.getValue(now) }))
+	}
+	return delay
+}
+
 // IsCongested reports whether the heartbeats of most peers have recently been much delayed.
 func (d *Detector) IsCongested() bool { return d.GetTypicalDelay() >= congestedDelay }
 
-// IsStillCongested is IsCongested unless the latest heartbeats of most peers are timely again.
-func (d *Detector) IsStillCongested() bool {
+// GetQueueDelay is GetTypicalDelay, but falls as soon as the latest heartbeats of most peers are timely again.
+func (d *Detector) GetQueueDelay() (delay time.Duration, isSaturated bool) {
 	now := d.source.Now()
-	return d.IsCongested() && d.computeTypicalValue(func(p *peer) time.Duration { return p.getCurrentDelay(now) }) >= congestedDelay/3
+	delay = min(d.GetTypicalDelay(), 3*d.computeTypicalValue(func(p *peer) time.Duration { return p.getCurrentDelay(now) }))
+	if d.isSaturated {
+		delay = max(delay, saturatedDelay)
+	}
+	return delay, d.isSaturated
+}
+
+// SetOverload takes the signs of overload that heartbeats miss: the parts of most members wait in
+// queues, or the processors have no idle time.
+func (d *Detector) SetOverload(hasBacklog, isSaturated bool) {
+	d.hasBacklog, d.isSaturated = hasBacklog, isSaturated
+}
+
+// isLive extends the timeout of p while members' parts fill the link, which then drops heartbeats too.
+func (d *Detector) isLive(p *peer) bool {
+	now := d.source.Now()
+	return now < p.liveUntil || d.hasBacklog && p.liveUntil > 0 && now < p.liveUntil+backlogTimeout
 }
 
 // getFailureTimeout keeps a slow network from costing the quorum.

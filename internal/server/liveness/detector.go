@@ -38,6 +38,8 @@ type Detector struct {
 	statusTime time.Duration
 	// stepTime is that of the latest DiscountStall.
 	stepTime time.Duration
+	// hasBacklog and isSaturated are the arguments of SetOverload.
+	hasBacklog, isSaturated bool
 	// peers is keyed by public key, which outlasts a change of configuration.
 	peers map[ledger.PublicKey]*peer
 }
@@ -126,7 +128,7 @@ func (d *Detector) findPeer(id ledger.ServerID) *peer {
 }
 
 func (d *Detector) findLivePeer(id ledger.ServerID) *peer {
-	if p := d.findPeer(id); p != nil && d.source.Now() < p.liveUntil {
+	if p := d.findPeer(id); p != nil && d.isLive(p) {
 		return p
 	}
 	return nil

@@ -268,7 +268,7 @@ func TestOnlyCongestionOfMostPeersPostponesADemotion(t *testing.T) {
 		"another group":                         {[...]uint8{0, 5, 0}, 4},
 		"another group and an own minority":     {[...]uint8{2, 5, 0}, 4},
 		"one replica of both other groups":      {[...]uint8{0, 1, 1}, 4},
-		"another group and the whole own group": {[...]uint8{5, 5, 0}, 13},
+		"another group and the whole own group": {[...]uint8{5, 5, 0}, 4},
 		"both other groups":                     {[...]uint8{0, 5, 5}, 13},
 	} {
 		n := newTestNetwork()

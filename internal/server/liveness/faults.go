@@ -72,9 +72,10 @@ func (e *Elector) wasFitForRound(id ledger.ServerID, round uint64) bool {
 }
 
 // isDelayExcused reports whether other servers than this group's aggregator explain a round without
-// a block. No aggregator can pretend that, since it takes the majority of a group or two groups.
+// a block. No aggregator can pretend that, since it takes the majority of a group or both other groups.
 func (e *Elector) isDelayExcused() bool {
-	return e.detector.GetTypicalDelay() >= minExcusingDelay || e.ejectionTime != 0 && e.detector.source.Now()-e.ejectionTime < reconnectionDuration
+	return e.detector.hasBacklog || e.detector.isSaturated || e.detector.getOtherGroupsDelay() >= minExcusingDelay ||
+		e.ejectionTime != 0 && e.detector.source.Now()-e.ejectionTime < reconnectionDuration
 }
 
 func (e *Elector) areOtherAggregatorsAvailable() bool {

@@ -89,7 +89,7 @@ func (s *Session) admitPart(kind node.Kind, header protocol.SubmissionHeader) (t
 	if header.Round <= w.closedRound {
 		if kind == protocol.KindLatePart && header.Round > s.countedRound {
 			s.countedRound = header.Round
-			w.countLatePart(header)
+			w.countLatePart(header, now)
 		}
 		w.recordStraggler(s.member, kind, header.Round, now)
 		return nil, 0, nil
@@ -100,7 +100,7 @@ func (s *Session) admitPart(kind node.Kind, header protocol.SubmissionHeader) (t
 	}
 	if kind == protocol.KindLatePart {
 		s.countedRound = header.Round
-		w.countLatePart(header)
+		w.countLatePart(header, now)
 	}
 	rate, _ := w.schedule.GetRate(header.Round)
 	return r.collection, int(ledger.NewAdmission(rate).Allowance), nil

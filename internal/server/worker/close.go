@@ -25,14 +25,14 @@ func (w *Worker) closeDueRounds(now time.Time) {
 	w.mutex.Lock()
 	w.closedRound = max(w.closedRound, w.schedule.GetExpiredRound(configuration, now))
 	// The parts of an open round may all be in the queue still.
-	for number := w.schedule.FindNextRound(w.closedRound); number <= current && len(w.submitters) >= minQueueMemberCount; number = w.schedule.FindNextRound(number) {
+	for number := w.schedule.FindNextRound(w.closedRound); number <= current && (len(w.submitters) >= minQueueMemberCount || w.isOverloaded()); number = w.schedule.FindNextRound(number) {
 		w.countExpectedMembers(number, w.getRound(number))
 	}
 	for number := w.closedRound + 1; number <= current && w.isRoundDue(number, now); number++ {
 		w.closedRound = number
 		if w.rounds[number] != nil || number == current && w.IsRoundUsed(number) {
 			w.unlistedRounds = append(w.unlistedRounds, number)
-			w.recordClose(number, w.getRound(number))
+			w.getRound(number)
 		}
 	}
 	w.pace.openRound.Store(min(w.closedRound+1, current))
@@ -118,10 +118,10 @@ func (w *Worker) isBacklogged(number uint64, now time.Time) bool {
 	startTime, expectedCount := configuration.RoundStart(number), w.countExpectedMembers(number, r)
 	if elapsed := now.Sub(startTime); elapsed < configuration.Parameters.SubmissionDeadline {
 		// canCloseEarly counts the members whose early parts have been read.
-		if expectedCount < minQueueMemberCount || (expectedCount-len(r.members))*maxUnreadDivisor <= expectedCount {
+		if expectedCount < minQueueMemberCount && !w.isOverloaded() || (expectedCount-len(r.members))*maxUnreadDivisor <= expectedCount {
 			return false
 		}
-	} else if (max(expectedCount, len(r.members))-r.arrivedCount)*maxStragglerDivisor <= expectedCount || r.hasQuorum && elapsed >= configuration.Parameters.SubmissionDeadline+maxDelayFactor*r.collectDelay {
+	} else if (max(expectedCount, len(r.members))-r.arrivedCount)*maxStragglerDivisor <= expectedCount || r.hasQuorum && elapsed >= configuration.Parameters.SubmissionDeadline+maxDelayFactor*(r.collectDelay+w.pace.queueDelay) {
 		return false
 	}
 	return w.getSilence(number, r, now) < max(w.getMaxSilence(r), r.collectDelay/2)
@@ -136,7 +136,7 @@ func (w *Worker) buildAuditList(number uint64, r *round) {
 	r.items, r.listSignatures = items, map[ledger.ServerID]ledger.Signature{}
 	w.mutex.Lock()
 	w.latePartsDuration = w.fanout.stripes.getDuration(len(r.members) * submission.GetLateSize(configuration.Parameters))
-	request := w.pace.controller.GetRequest(configuration.Parameters, w.options.Clock.Now().Sub(configuration.RoundStart(number)))
+	request := w.computeRequest(number, r)
 	w.mutex.Unlock()
 	r.list = &protocol.AuditList{
 		Round: number, ConfigurationSequence: configuration.Sequence, Worker: w.identity.Self.Index, Keys: keys, Request: request,
@@ -151,7 +151,7 @@ func (w *Worker) buildAuditList(number uint64, r *round) {
 		}
 	}
 	w.listedCount = uint32(r.list.CountItems())
-	w.options.Recorder.Logger.Debug("round has its list", "round", number, "listed", w.listedCount, "expected", r.expectedCount, "early", len(r.members))
+	w.options.Recorder.Logger.Debug("round has its list", "round", number, "listed", w.listedCount, "expected", r.expectedCount, "early", len(r.members), "lead", request.LeadRounds, "queue_ms", w.pace.queueDelay.Milliseconds())
 	w.options.Recorder.CountShares(telemetry.ShareMalformed, max(0, r.arrivedCount-len(r.items)-otherKeysCount))
 	w.options.Recorder.CountShares(telemetry.ShareExcluded, otherKeysCount)
 	w.options.Recorder.RecordStage(telemetry.StageCollect, configuration, number)

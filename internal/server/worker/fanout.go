@@ -59,8 +59,8 @@ func (w *Worker) AddBlock(block *ledger.Block) {
 	}
 	header, parameters := &block.Header, w.identity.Configuration.Parameters
 	w.mutex.Lock()
-	w.recordBlockTiming(header)
 	w.advanceChain(header)
+	w.recordBlockTiming(header)
 	w.mutex.Unlock()
 
 	next := &certifiedBlock{round: header.Round, height: header.Height, releaseTime: w.getReleaseTime(header.Round)}
@@ -122,11 +122,16 @@ func (w *Worker) releaseFrames(now time.Time) {
 // is overdue at the report deadline of round. If that part waits at an overloaded link or
 // processor, the member would otherwise take the worker for dead and load another one too.
 func (w *Worker) notifyMissingMembers(round uint64) {
-	usedRound, firstRound := w.schedule.FindPreviousRound(round+1), w.schedule.FindEarlierRound(round, protocol.MaxBacklogRounds)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	w.notifyMembers(w.schedule.FindEarlierRound(round, protocol.MaxBacklogRounds), w.schedule.FindPreviousRound(round+1))
+}
+
+// notifyMembers sends a report without an outcome to each member whose latest late part was for a
+// round from firstRound until before endRound. The caller holds the mutex.
+func (w *Worker) notifyMembers(firstRound, endRound uint64) {
 	for _, s := range w.sessions {
-		if w.submitters[s.member] == s && s.arrivalRound < usedRound && s.arrivalRound >= firstRound {
+		if w.submitters[s.member] == s && s.arrivalRound < endRound && s.arrivalRound >= firstRound {
 			s.sendSummary(s.newReport(w.height), new(certifiedBlock), classRegular)
 		}
 	}

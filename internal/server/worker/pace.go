@@ -1,7 +1,6 @@
 package worker
 
 import (
-	"math/bits"
 	"sync/atomic"
 	"time"
 
@@ -10,19 +9,52 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-// pace measures the delays of rounds for the worker's admission.Controller. The worker's mutex guards it.
+const (
+	// minQueueDelay is the result of Options.GetQueueDelay from which the servers count as overloaded.
+	minQueueDelay = 250 * time.Millisecond
+	// overloadMemory is the time for which a sign of overload counts.
+	overloadMemory = time.Second
+	// maxUnconfirmedPipeline is the longest pipeline that earlier blocks alone predict.
+	maxUnconfirmedPipeline = time.Second
+	// usualDeliveryDelay is the part of round.deliveryDelay that the distance of members explains.
+	usualDeliveryDelay = 500 * time.Millisecond
+)
+
+// pace holds the delays from which the worker predicts that of the next block. They are public, since every
+// member sends the same parts and every table has the same size. The worker's mutex guards it.
 type pace struct {
-	controller admission.Controller
 	// resumeTime is the ledger time of the latest RecordStall.
 	resumeTime time.Time
-	// blockRound is that of the latest block, and checkedRound the latest one that has been checked for congestion.
-	blockRound, checkedRound uint64
 	// openRound is the oldest open round, or the current one if that is closed. Sessions read it without the mutex.
 	openRound atomic.Uint64
+	// blockRound is that of the latest block, and blocks are the latest ones, indexed by height modulo their number.
+	blockRound uint64
+	blocks     [admission.HistoryLength]blockArrival
+	// pipelines are the times from this worker's list to the block, for the latest two blocks, newest first.
+	pipelines [2]time.Duration
+	// collectedRound is the latest round with a quorum, which took collectDelay.
+	collectedRound uint64
+	collectDelay   time.Duration
+	// queueDelay and isSaturated are the latest results of Options.GetQueueDelay, or zeros if those show no overload.
+	queueDelay              time.Duration
+	isSaturated, hasBacklog bool
+	// hasBacklog holds until backlogEndTime. Until overloadEndTime, a missing header is more likely late than lost.
+	backlogEndTime, overloadEndTime time.Time
 	// fallbackShift is the value for protocol.Report.
 	fallbackShift uint8
-	// isHeaderExpired means that the last named round of the latest block had started when that block arrived.
-	isHeaderExpired bool
+}
+
+type blockArrival struct {
+	height uint64
+	time   time.Time
+}
+
+// getBlockAge returns the time since the block at height arrived, or 0 unless it is a recent one.
+func (p *pace) getBlockAge(height uint64, now time.Time) time.Duration {
+	if block := &p.blocks[height%admission.HistoryLength]; block.height == height && height > 0 {
+		return now.Sub(block.time)
+	}
+	return 0
 }
 
 // GetSchedule returns the used rounds as this server knows them. The result is valid until the next call of a method of w.
@@ -34,139 +66,113 @@ func (w *Worker) IsRoundUsed(number uint64) bool { return w.schedule.IsUsed(numb
 // isPaced reports whether rounds are left out, or this worker asks for that.
 func (w *Worker) isPaced() bool { return w.schedule.IsPaced() || w.pace.fallbackShift > 0 }
 
-// minQueueMemberCount is the number of members from which a round without most of them shows a queue, and no departure.
-const minQueueMemberCount = 8
+// HasBacklog reports whether the parts of most members have recently waited in queues.
+func (w *Worker) HasBacklog() bool { return w.pace.hasBacklog }
 
-// getMaxSilence returns the longest time between two parts that a backlog of r explains. With few members, each
-// part is a large share of the work. A slow link carries the first parts side by side, so none is complete for long.
-func (w *Worker) getMaxSilence(r *round) time.Duration {
-	parameters := w.identity.Configuration.Parameters
-	if len(w.submitters) >= minQueueMemberCount && 2*r.latePartCount < r.expectedCount {
-		return max(parameters.RoundDuration, 3*admission.GetMaxCollectDelay(parameters))
-	}
-	perMember := minQueueMemberCount * parameters.RoundDuration / time.Duration(max(1, len(w.submitters)))
-	return max(2*parameters.ReleaseInterval, min(perMember, admission.GetMaxCollectDelay(parameters)))
-}
+// hasQueues reports whether members' parts or servers' messages wait in queues. A round without a block is
+// then probably in progress. Otherwise it is probably lost.
+func (w *Worker) hasQueues() bool { return w.HasBacklog() || w.pace.queueDelay > 0 }
 
-// recordActivity follows a part for partRound, behind which those of later rounds may have waited. It adds the time since the
-// previous one to their delays. A longer silence than getMaxSilence does not count, so the burst after a pause is no overload.
-func (w *Worker) recordActivity(partRound uint64, now time.Time) {
+// isOverloaded also holds between the rounds of an overload, when the queues are empty.
+func (w *Worker) isOverloaded() bool { return w.isPaced() || w.hasQueues() }
+
+// getLongestPipeline returns the age of the oldest list whose round may still get a block, or 0. With
+// needsVerdict it considers only audited rounds.
+func (w *Worker) getLongestPipeline(now time.Time, needsVerdict bool) (pipeline time.Duration) {
 	for number, r := range w.rounds {
-		if number < partRound {
-			continue
-		}
-		if elapsed := w.getSilence(number, r, now); !r.hasQuorum && elapsed <= w.getMaxSilence(r) {
-			r.collectDelay += max(0, elapsed)
-		}
-		r.activityTime = now
-	}
-}
-
-// getSilence returns the time since the start of r, the round number, or since the latest part for it or an earlier round.
-func (w *Worker) getSilence(number uint64, r *round, now time.Time) time.Duration {
-	return min(now.Sub(r.activityTime), now.Sub(w.identity.Configuration.RoundStart(number)))
-}
-
-// countLatePart records the first late part of a member for a round, overdue or not. The round's quorum is
-// five eighths of the expected members, so a third of them can neither delay it nor feign an overload.
-func (w *Worker) countLatePart(header protocol.SubmissionHeader) {
-	number := header.Round
-	r := w.rounds[number]
-	if r == nil || r.hasQuorum {
-		return
-	}
-	if header.Height+maxUsualLag < w.height {
-		r.laggingCount++
-	}
-	if r.latePartCount++; 8*r.latePartCount >= 5*max(len(r.members), w.countExpectedMembers(number, r)) {
-		w.recordQuorum(number, r)
-	}
-}
-
-// recordClose lets a worker with few members, which may all be absent, take part in the end of an overload.
-func (w *Worker) recordClose(number uint64, r *round) {
-	if !r.hasQuorum && w.IsRoundUsed(number) && w.countExpectedMembers(number, r) < minQueueMemberCount && r.collectDelay <= admission.GetMaxCollectDelay(w.identity.Configuration.Parameters) {
-		w.recordQuorum(number, r)
-	}
-}
-
-func (w *Worker) recordQuorum(number uint64, r *round) {
-	r.hasQuorum = true
-	parameters, distance := w.identity.Configuration.Parameters, number-w.schedule.FindPreviousRound(number)
-	w.pace.controller.RecordCollection(parameters, distance, r.collectDelay)
-	if r.laggingCount >= minQueueMemberCount && 5*r.laggingCount > 3*r.latePartCount {
-		w.pace.controller.RecordCongestion(parameters, distance) // the members cannot keep up with the blocks
-	}
-	w.options.Recorder.Logger.Debug("round has its quorum", "round", number, "collect_ms", r.collectDelay.Milliseconds(), "gap", w.pace.controller.GetGap())
-}
-
-// countExpectedMembers returns the number of members that have submitted here since the used round before r.
-func (w *Worker) countExpectedMembers(number uint64, r *round) int {
-	if r.expectedCount == 0 {
-		// Under a backlog, the parts of the previous round are still arriving.
-		firstRound := w.schedule.FindPreviousRound(min(number, w.closedRound+1))
-		if w.isPaced() {
-			firstRound = w.schedule.FindEarlierRound(firstRound, recentRounds-1) // overloaded members miss rounds
-		}
-		for _, session := range w.submitters {
-			if session.header.Round >= firstRound && session.header.ConfigurationSequence != protocol.ProbeSequence {
-				r.expectedCount++
-			}
+		if number > w.pace.blockRound && !r.listTime.IsZero() && (!needsVerdict || r.list == nil) {
+			pipeline = max(pipeline, now.Sub(r.listTime))
 		}
 	}
-	return r.expectedCount
+	return pipeline
 }
 
-// recordBlockTiming precedes the extension of the schedule by header.
-func (w *Worker) recordBlockTiming(header *ledger.Header) {
+// computeRequest returns the request for the list of r, the round number, which leaves now. The caller holds the mutex.
+func (w *Worker) computeRequest(number uint64, r *round) admission.Request {
 	configuration, now := w.identity.Configuration, w.options.Clock.Now()
-	timing := admission.BlockTiming{
-		Round: header.Round, PreviousRound: w.schedule.FindPreviousRound(header.Round), Delay: now.Sub(configuration.RoundStart(header.Round)),
+	pipeline, hasQueues := w.pace.pipelines[0], w.hasQueues() || w.pace.fallbackShift > 0 && number > w.schedule.GetLastNamedRound()
+	if !hasQueues {
+		pipeline = min(pipeline, w.pace.pipelines[1]) // one late block is more likely the result of a failure
+	} else if number <= w.schedule.GetLastNamedRound()+admission.Lag {
+		pipeline = max(pipeline, w.getLongestPipeline(now, false))
 	}
-	if r := w.rounds[header.Round]; r != nil && !r.verdictTime.IsZero() {
-		timing.Pipeline = now.Sub(r.verdictTime)
+	if !w.pace.hasBacklog && !w.pace.isSaturated {
+		// A stall between the servers looks the same, and no earlier round could correct a lead that it has inflated.
+		pipeline = min(pipeline, maxUnconfirmedPipeline+2*w.getLongestPipeline(now, true))
 	}
-	w.pace.blockRound = header.Round
-	w.pace.isHeaderExpired = configuration.RoundAt(now) >= header.Round+uint64(bits.Len32(admission.GetNamedRounds(header)))
-	w.pace.controller.RecordBlock(configuration.Parameters, timing)
-	w.options.Recorder.Logger.Debug("round has its block", "round", header.Round, "delay_ms", timing.Delay.Milliseconds(), "pipeline_ms", timing.Pipeline.Milliseconds(), "gap", w.pace.controller.GetGap())
+	r.listTime = now
+	delay := max(now.Sub(configuration.RoundStart(number))+pipeline, r.deliveryDelay-usualDeliveryDelay)
+	return w.schedule.ComputeRequest(configuration.Parameters.RoundDuration, number, delay, hasQueues)
 }
 
-// updateFallback selects the distance of the fallback rounds. Overload can delay the very block
-// that would raise the gap, so a round that is still waiting for its quorum counts too.
-func (w *Worker) updateFallback() {
+// recordBlockTiming follows the extension of the schedule by header. The caller holds the mutex.
+func (w *Worker) recordBlockTiming(header *ledger.Header) {
+	p, configuration, now := &w.pace, w.identity.Configuration, w.options.Clock.Now()
+	delay := now.Sub(configuration.RoundStart(header.Round))
+	p.blockRound, p.blocks[header.Height%admission.HistoryLength] = header.Round, blockArrival{header.Height, now}
+	p.pipelines = [...]time.Duration{0, p.pipelines[0]}
+	if r := w.rounds[header.Round]; r != nil && !r.listTime.IsZero() {
+		p.pipelines[0] = now.Sub(r.listTime)
+	}
+	p.overloadEndTime = time.Time{}
+	if w.schedule.IsPaced() {
+		p.overloadEndTime = configuration.RoundStart(w.schedule.GetLastNamedRound()).Add(min(delay, protocol.GetReportDeadline(configuration.Parameters)))
+	}
+	w.setFallback(now)
+	w.options.Recorder.Logger.Debug("round has its block", "round", header.Round, "delay_ms", delay.Milliseconds(), "pipeline_ms", p.pipelines[0].Milliseconds())
+}
+
+// updateFallback asks members to wait after the named rounds while those are overdue but in progress. Further
+// rounds could carry no attempts, and would delay the header that names the next one.
+func (w *Worker) updateFallback(now time.Time) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	parameters := w.identity.Configuration.Parameters
-	isCongested := w.options.IsCongested != nil && w.options.IsCongested()
-	if round := w.schedule.FindPreviousRound(w.closedRound); round > w.pace.checkedRound {
-		w.pace.checkedRound = round
-		if round > w.pace.blockRound && w.pausedGroups == 0 && isCongested {
-			w.pace.controller.RecordCongestion(parameters, round-w.schedule.FindPreviousRound(round))
+	// Rounds are to resume at once when a pause ends, and its silence looks like a queue between the servers.
+	if w.pace.queueDelay, w.pace.isSaturated = 0, false; w.options.GetQueueDelay != nil && w.pausedGroups == 0 {
+		if delay, isSaturated := w.options.GetQueueDelay(); delay >= minQueueDelay {
+			w.pace.queueDelay, w.pace.isSaturated = delay, isSaturated
 		}
 	}
-	distance := w.pace.controller.GetGap().GetMaxDistance()
-	if (w.pace.isHeaderExpired || !isCongested) && !w.schedule.IsPaced() && w.pace.controller.IsTimely(parameters) {
-		distance = 1 // the fault was brief: neither the header nor the members' parts show an overload
+	maxDelay := getMaxCollectDelay(w.identity.Configuration.Parameters)
+	for number, r := range w.rounds {
+		if endTime := r.activityTime.Add(max(overloadMemory, r.collectDelay)); number > w.pace.blockRound && r.collectDelay > maxDelay && endTime.After(w.pace.backlogEndTime) {
+			w.pace.backlogEndTime = endTime
+		}
 	}
-	if r := w.rounds[w.closedRound+1]; r != nil && !r.hasQuorum && r.collectDelay > 2*admission.GetMaxCollectDelay(parameters) {
-		distance = max(distance, 2+uint64(r.collectDelay/parameters.RoundDuration))
+	w.pace.hasBacklog = now.Before(w.pace.backlogEndTime)
+	previousShift, previous := w.pace.fallbackShift, w.schedule
+	w.setFallback(now)
+	if current := w.identity.Configuration.RoundAt(now); w.pace.fallbackShift < previousShift && current >= previous.GetLastNamedRound() {
+		// The members send nothing that a report could answer.
+		w.notifyMembers(previous.FindEarlierRound(current, protocol.MaxBacklogRounds), current+1)
 	}
-	if w.pausedGroups&^(1<<w.identity.Self.Group) != 0 && w.pace.controller.IsTimely(parameters) {
-		distance = 1 // rounds are to resume at once when the pause ends
+}
+
+func (w *Worker) setFallback(now time.Time) {
+	overdueRound := protocol.GetOverdueRound(w.identity.Configuration, now)
+	isOverdue := w.getLongestPipeline(now, false) > 0 && w.schedule.FindNextRound(w.pace.blockRound) <= overdueRound || w.schedule.FindNextRound(w.closedRound) <= overdueRound
+	if endTime := now.Add(overloadMemory); isOverdue && w.hasQueues() && endTime.After(w.pace.overloadEndTime) {
+		w.pace.overloadEndTime = endTime
 	}
-	w.pace.fallbackShift = admission.GetFallbackShift(distance)
+	switch parameters := w.identity.Configuration.Parameters; {
+	case now.Before(w.pace.overloadEndTime):
+		w.pace.fallbackShift = admission.MaxFallbackShift
+	case w.pace.collectDelay > getMaxCollectDelay(parameters) && w.pace.collectedRound > w.pace.blockRound:
+		// The rounds are lost, and the next ones would be too. Only a timely one shows that the overload has ended.
+		w.pace.fallbackShift = admission.GetFallbackShift(2 + uint64(w.pace.collectDelay/parameters.RoundDuration))
+	default:
+		w.pace.fallbackShift = 0
+	}
 	w.schedule = w.schedule.WithFallback(w.pace.fallbackShift)
 }
 
 // getSpreadDuration returns the least time over which the stripes of a block leave. While rounds
 // are left out, the link may lack its declared rate, and would drop the messages between servers too.
 func (w *Worker) getSpreadDuration() time.Duration {
-	gap := max(w.schedule.GetGap(), w.pace.controller.GetGap().GetRounds())
-	if gap == 1 || w.GetLinkRate() == 0 {
+	if !w.schedule.IsPaced() || w.GetLinkRate() == 0 {
 		return 0
 	}
-	return time.Duration(gap * float64(protocol.GetReportDeadline(w.identity.Configuration.Parameters)))
+	return time.Duration(w.schedule.GetGap().GetRounds() * float64(protocol.GetReportDeadline(w.identity.Configuration.Parameters)))
 }
 
 // RecordStall states that the process has just resumed. The parts that have arrived meanwhile are still unread.

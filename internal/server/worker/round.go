@@ -27,12 +27,14 @@ type round struct {
 	hasQuorum                    bool
 	latePartCount, expectedCount int
 	collectDelay                 time.Duration
-	// laggingCount of those parts were from members that lacked more than maxUsualLag blocks.
-	laggingCount int
+	// blockAges has, for each of those parts whose member lacked a block, the age of the oldest such block.
+	// Over a third of the members lacked a block of age deliveryDelay.
+	blockAges     []time.Duration
+	deliveryDelay time.Duration
 	// activityTime is the latest arrival of a part for this round or an earlier one.
 	activityTime time.Time
-	// verdictTime is when the verdict on list arrived.
-	verdictTime time.Time
+	// listTime is zero unless the round has a list and may still get a block.
+	listTime time.Time
 
 	// items are the valid submissions, and list is the unsigned list of those whose members
 	// are not ahead of this server. list is nil before the close and after the verdict.
@@ -89,7 +91,8 @@ func (w *Worker) reopenRounds(current uint64) {
 		session.arrivalRound = min(session.arrivalRound, current)
 	}
 	w.closedRound, w.fanout.reportedRound = min(w.closedRound, current), min(w.fanout.reportedRound, current)
-	w.unlistedRounds, w.failoverRound, w.pace.checkedRound = nil, 0, 0
+	w.unlistedRounds, w.failoverRound, w.pace.blockRound = nil, 0, min(w.pace.blockRound, current)
+	w.pace.collectedRound, w.pace.backlogEndTime, w.pace.overloadEndTime = 0, time.Time{}, time.Time{}
 	clear(w.stragglers)
 	w.fanout.contents, w.fanout.contentRound = nil, 0
 }

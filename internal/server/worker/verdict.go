@@ -2,6 +2,7 @@ package worker
 
 import (
 	"fmt"
+	"time"
 
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/server/telemetry"
@@ -22,7 +23,9 @@ func (w *Worker) HandleVerdict(sender ledger.ServerID, verdict *protocol.Verdict
 		return err
 	}
 	isAccepted, acceptedCount := r.applyOutcomes(verdict.Outcomes)
-	r.items, r.list, r.verdictTime = nil, nil, w.options.Clock.Now()
+	if r.items, r.list = nil, nil; verdict.IsVoid {
+		r.listTime = time.Time{}
+	}
 	if verdict.Round <= w.fanout.reportedRound {
 		w.fanout.overdueAudits = append(w.fanout.overdueAudits, overdueAudit{verdict.Round, r.members})
 	}

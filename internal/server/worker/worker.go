@@ -44,8 +44,9 @@ type Options struct {
 	Send     protocol.SendFunc
 	// GetAggregator returns the aggregator of a group for a round.
 	GetAggregator func(group uint8, round uint64) (ledger.ServerID, bool)
-	// IsCongested, if not nil, reports whether messages between servers wait in queues.
-	IsCongested func() bool
+	// GetQueueDelay, if not nil, returns the time for which messages between servers wait in
+	// queues, and whether the processors have no idle time.
+	GetQueueDelay func() (delay time.Duration, isSaturated bool)
 	LinkOptions
 }
 
@@ -191,7 +192,7 @@ func (w *Worker) Tick() {
 	w.sendKeys()
 	w.closeDueRounds(now)
 	w.tables.Tick(now, w.isRoundBeingSummed)
-	w.updateFallback()
+	w.updateFallback(now)
 	w.releaseFrames(now)
 	w.eraseRounds(now)
 }
