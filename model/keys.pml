@@ -5,6 +5,10 @@
  * control the network, the members' choice of keys, and which candidates are decided. Only one
  * round number is modelled, because the keys of different numbers are unrelated.
  *
+ * A member chooses among the keys that workers have sent it, by hints that the attacker can outvote. It
+ * may therefore get any key that was ever announced, or one whose secret the attacker knows. Its choice
+ * can change between its writer's offer and the take, and its worker may follow either aggregator.
+ *
  * A table holds honest attempts under one key of the honest group. Once the honest sum is revealed,
  * the attacker knows their points. It can put related points into any table to which it has not yet
  * committed. The shares of a decided table then open those attempts, if the keys are equal.
@@ -33,6 +37,7 @@
 #define TABLE_COUNT 2
 #define MAX_KEY_COUNT 4
 #define NO_KEY 0
+#define FORGED_KEY 255
 
 /* The states of a table, in order. */
 #define UNUSED 0
@@ -53,7 +58,7 @@ typedef Table {
   bool is_in_memory;  /* its aggregator still has the session */
   bool is_committed;  /* the dishonest groups can no longer change it */
   byte key;           /* the aggregator's, which the candidate names */
-  byte attempt_key;   /* the one under which honest members encrypted */
+  byte attempt_key;   /* the one under which an honest member encrypted, or NO_KEY without its attempt */
   bool has_related;   /* it has points related to those of the other table */
   bool has_own_related;
   bool has_bad_nonce; /* the nonce in its candidate does not give key */
@@ -66,6 +71,8 @@ bool is_round_open[REPLICA_COUNT] = true;
 byte announced_keys[MAX_KEY_COUNT];
 byte key_count;
 byte disk_counter[REPLICA_COUNT];
+/* These are those of the writer's offer, the member's late part and the worker's list. */
+byte offer_key, named_key, list_key;
 bit configuration;
 bool secrecy = true, decryption = true;
 
@@ -84,19 +91,46 @@ inline create_key(replica) {
   key_count++
 }
 
+inline choose_key(chosen) {
+  if
+  :: chosen = FORGED_KEY
+  :: announced_keys[0] != NO_KEY -> chosen = announced_keys[0]
+  :: announced_keys[1] != NO_KEY -> chosen = announced_keys[1]
+  :: announced_keys[2] != NO_KEY -> chosen = announced_keys[2]
+  :: announced_keys[3] != NO_KEY -> chosen = announced_keys[3]
+  fi
+}
+
+/* An attempt passes three comparisons on its way into a table. A bug omits one. */
+#ifdef BUG_STALE_OFFER
+#define is_taken true
+#else
+#define is_taken (offer_key == named_key)
+#endif
+#ifdef BUG_ANY_MEMBER_KEY
+#define is_listed true
+#else
+#define is_listed (named_key == list_key)
+#endif
+#ifdef BUG_ANY_LIST_KEY
+#define is_counted(replica) true
+#else
+#define is_counted(replica) (list_key == stored_key[replica])
+#endif
+
 /* An aggregator has a session for each committee, and all of them name its stored key. */
 inline accept_input(replica, index) {
   tables[index].state = ACCEPTED;
   tables[index].aggregator = replica;
   tables[index].is_in_memory = true;
   tables[index].key = stored_key[replica];
-  tables[index].attempt_key = stored_key[replica];
-#ifdef BUG_ANY_MEMBER_KEY
-  if
-  :: announced_keys[0] != NO_KEY -> tables[index].attempt_key = announced_keys[0]
-  :: announced_keys[1] != NO_KEY -> tables[index].attempt_key = announced_keys[1]
-  fi;
-#endif
+  choose_key(offer_key);
+  choose_key(named_key);
+  choose_key(list_key);
+  tables[index].attempt_key = (is_taken && is_listed && is_counted(replica) -> offer_key : NO_KEY);
+  offer_key = NO_KEY;
+  named_key = NO_KEY;
+  list_key = NO_KEY;
 #ifndef BUG_NO_RETIREMENT
   stored_key[replica] = NO_KEY;
 #endif
@@ -127,7 +161,7 @@ inline restart(replica) {
 
 /* The attacker can drop an attempt from a table that it has seen, and keep only a related one. */
 #define opens_undecided(index) \
-  (tables[index].state == DECIDED && (tables[index].has_own_related || tables[index].has_related && \
+  (tables[index].state == DECIDED && (tables[index].has_own_related && tables[index].attempt_key != NO_KEY || tables[index].has_related && \
    tables[1 - (index)].state != DECIDED && tables[1 - (index)].attempt_key == tables[index].key))
 
 active [REPLICA_COUNT] proctype replica() {
@@ -157,6 +191,8 @@ end:
   :: atomic {
        THIS.state == COMMITTED && THIS.is_in_memory && can_reveal(INDEX) ->
        THIS.state = REVEALED;
+       secrecy = THIS.attempt_key != FORGED_KEY || !(PROPERTIES & SECRECY);
+       assert(secrecy);
        /* The replica that signs may have another group secret than its peers. */
        if
        :: THIS.has_bad_nonce = true

@@ -46,6 +46,23 @@ func TestHintsDecideBetweenTwoWorkers(t *testing.T) {
 	}
 }
 
+func TestOneWorkerCannotChangeTheChoice(t *testing.T) {
+	honest := keyTriple{1, 2, 3}
+	for position := range 2 * ledger.GroupCount {
+		for choices := range 1 << (1 + ledger.GroupCount) {
+			frames := [2][ledger.GroupCount]protocol.MemberKey{announceKeys([...]keyTriple{honest, honest, honest}), announceKeys([...]keyTriple{honest, honest, honest})}
+			group, hinted := position%ledger.GroupCount, honest
+			for index := range hinted {
+				hinted[index] += 10 * byte(choices>>index&1)
+			}
+			forged := &frames[position/ledger.GroupCount][group]
+			forged.Hint = announceKeys([...]keyTriple{hinted, hinted, hinted})[group].Hint
+			forged.PublicKey[0] += 10 * byte(choices>>ledger.GroupCount)
+			testutil.RequireEqual(t, "keys", selectByHints(attempt.Round{}, frames[0], frames[1]), honest.toRoundKeys())
+		}
+	}
+}
+
 // Otherwise a group could replace its key too late for the writer, and mute the member without a miss.
 func TestFinalKeysIgnoreLaterFrames(t *testing.T) {
 	const round = 5
