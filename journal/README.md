@@ -23,7 +23,8 @@ and later pages can replace it. [docs/](../docs) describes the product. All revi
 ## Round protocol 4
 
 - [Decoys that nobody knows: overview and evidence](protocol-4.md)
-- [The switch: messages, keys, upgrade, results and what remains](protocol-4-switch.md)
+- [The switch: messages, keys, changes of aggregator, upgrade and results](protocol-4-switch.md)
+- [Tests that the switch changed or deleted](test-changes-of-the-switch.md)
 - [Attempts for which every string is valid](uniform-attempts.md)
 - [Joint decoys and the aggregators' session](joint-decoys.md)
 - [One FIFO rule, and the size of a table](fifo-release.md)

@@ -40,3 +40,25 @@ With 200 pairs of trials, no AUC of `TestTargets` moved by more than 0.002. Sixt
 0.592 and 0.586 to 0.578 and 0.607 at 0.1 entries a second, each good to 0.02, and moved less at the other rates.
 
 The rate is part of a signed header. A candidate that the previous release stored keeps the halving rule, or an upgrade could sign a second header for it.
+
+## The cell count after joint decoys
+
+[Joint decoys](joint-decoys.md) draw a cell from uniform bits, so the default shrank from 136 cells to 128. With K = 160 and 130 jammers, peeling then recovers 37% of the attempts instead of
+43% (calculated), just below the two fifths that allow retries. The tests require 20 entries a second, and the upload may be 110 KB.
+
+| Option | Goodput, 130 jammers | Upload | Why not |
+| --- | --- | ---: | --- |
+| 3 x 128 | 16 to 18 | 105.7 KB | |
+| K = 136 | 20 to 21 | 105.7 | A pause of 60 s no longer drains in 65 s |
+| 3 x 256 | not run | 124.5 | Twice the AES for every server |
+| 4 x 128 | not run | 146 | |
+| 2 x 256 | not run | 96.5 | A third more AES, and 0.35% of the attempts collide instead of 0.013% (calculated) |
+| Fewer decoys while the allowance is low | not run | 105.7 | The aggregators would have to agree on the allowance, and every rule that uses K would change |
+| A faster release after tables that allow no retry | not run | 105.7 | Earlier retries could then overflow a table |
+| **3 x 136, folded** | 26 to 28 | 106.9 | Chosen |
+| 3 x 144, folded | 31 | 108.0 | 12% more AES instead of 6% |
+| 3 x 152, folded | 32 | 109.2 | |
+
+We had taken the power of two for a requirement of the secret sharing. But only the one-hot vector needs it, and adding its entries is linear. A decoy now gets one of 512 indices,
+which are folded onto the cells modulo 136, and members' slots take the same path. A cell has three or four indices. That bias is the same for both, so it marks nothing, and it makes collisions 1% more likely per projection.
+The multiplications are unchanged, but an aggregator sends 295 KB instead of 218, in one more step ahead of the round.

@@ -7,8 +7,8 @@ A table must get exactly K - n valid cells at uniform slots, where no group know
 ## Cells
 
 A hash cannot be computed on shares cheaply, so a cell's checksum becomes an inner product of its own 71 field elements. That is one multiplication's worth of
-messages, and 36 MACs. The odd element is multiplied by a square, since equal offsets cancel in a plain product. The cell shrinks from 1,280 to 1,152 bytes, and the cell
-count must be a power of two. Measured over 16,000 attempts each:
+messages, and 36 MACs. The odd element is multiplied by a square, since equal offsets cancel in a plain product. The cell shrinks from 1,280 to 1,152 bytes. The cell
+count was a power of two [at first](jamming.md#the-cell-count-after-joint-decoys). Measured over 16,000 attempts each:
 
 | Table | Loss | With the garbage of four members in random slots |
 | --- | ---: | ---: |

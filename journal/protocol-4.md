@@ -25,7 +25,7 @@ total, commit-then-reveal, consensus and `ledger.Entry` stay. The package commen
 | The aggregators' session, up to the opened table | `protocol/combine` | The same |
 | One FIFO rule, and the table's size | `member/private/release`, `protocol/sizing` | [FIFO release](fifo-release.md) |
 
-No node uses them yet, except `peeling` and `bitmatrix`, which today's table and DPF share. [The switch](protocol-4-switch.md) has the plan and its state.
+[The switch](protocol-4-switch.md) describes how servers and members use them.
 
 Rejected in the two design reviews:
 
@@ -59,6 +59,17 @@ requires that test to fail by an assertion.
 | A garbler inputs other secret bits | `TestGarblerCannotInputOtherSecretBits` |
 | Decoys serve twice, or a failure adds none silently | `TestDecoysServeOneTable`, `TestFailureLeavesNothingToUse` |
 | A sum leaves unmasked, early, or after an overflow | `TestSharesThatLeaveAGroupAreUniform`, `TestSumWaitsForBothCommitments`, `TestNoSumLeavesAfterAnOverflow` |
+
+These run against the workers and aggregators, or against whole servers and members:
+
+| Attack | Test | Removal in `test/defences` |
+| --- | --- | --- |
+| A second table after a restart, a second aggregator, a new duration or a clock step | `TestRepeatedRoundOpensNoTableUnderItsEarlierKeys`; every sum in the simulator, also with old disks | Three |
+| Other keys for some members | `TestAttemptsUnderOtherKeysEnterNoTable`, `TestOneServerWithOtherKeysCostsNoRound` | One each |
+| An error in a message, whatever the count | `TestDeviationFromPaddedRoundRevealsNoRealCount` | Only against the packages' tests, since removals run the short tier |
+| A sum after an overflow | `TestForcedOverflowOpensNoTableAndKeepsDecoys` | One |
+| A classifier with one group's view | `TestCuriousServers` | It plants its own leaks |
+| Saving an entry again | `TestReplayedCiphertextsAndEntriesAreDropped` | Only against the package's test, which forges the signature |
 
 The classifier is naive Bayes on the eight best of about 18,000 bits, trained on half of the samples. It finds marks of single bits and of the features that
 it is given, and proves nothing about others.
