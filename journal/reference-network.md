@@ -44,3 +44,8 @@ The certificate now exists at 304 ms, against 686 ms before. What remains:
 
 **With one aggregator's link at 300 Mbit/s for 30 s,** the p99 was 9.1 s, against 83.7 s with b02b658. Two rounds were void, and members changed their worker 19,428 times.
 The slow server lost its role within 2 s, but was readmitted while it was still slow. The other two groups ejected servers too. Its successor was the machine that lost most time to its host, 1.1 cores, and the audit ended at 415 ms.
+
+## The second question
+
+Datagrams have run only behind emulated links that were not full, and the world load's table only on loopback. Do datagrams help when a server's link is the limit, and
+what do a server and a member cost at 200 entries a second? 3,000 members on 27 servers give each server the members that it has at the full world load.
