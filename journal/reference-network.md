@@ -49,3 +49,23 @@ The slow server lost its role within 2 s, but was readmitted while it was still 
 
 Datagrams have run only behind emulated links that were not full, and the world load's table only on loopback. Do datagrams help when a server's link is the limit, and
 what do a server and a member cost at 200 entries a second? 3,000 members on 27 servers give each server the members that it has at the full world load.
+
+Commit 314391d has datagrams for far members and sums tables in slices, and still has the hold rule. Other tenants took up to 1.5 cores of a server, and 3.2 of a members' machine.
+
+| | Compact load, 45 s | 200 entries a second from 3,000 members, 40 s |
+| --- | --- | --- |
+| Round, K, servers | 1 s, 160, 15 | 500 ms, 320, 27 |
+| p50; p99, s | 1.53; 2.97 | 1.01; 2.84 |
+| p99 near; far; the busiest author | 2.38; 3.70; 2.93 | 2.97; 2.00; 1.44 |
+| Limit for a far member | 1.16; 1.95 | 0.73; 1.14 |
+| 90% have collected; audited; combined; certified, ms | 104; 200; 283; 332 | 56; 119; 247; 323 |
+| Half; 90%; the last member have the block, ms | 748; 1,036; 4,956 | 592; 690; 1,738 |
+| Cores of a server's process; of a member | 0.74; 0.012 | 0.61; 0.025 |
+| Down; up, KB a round | 188; 106 | 365; 209 |
+| Changes of worker | 3,942 | 174 |
+
+**The second run is unchecked.** The results of the two machines with the full ledger copies were too large for one transfer, and we released the machines before we noticed. Its figures are what the other 2,800 members reported.
+
+- Datagrams gave far members the median of near ones. But the last far member of a round now took 5 s instead of 1.9 s, so their p99 did not move.
+- The servers were 60% idle, and yet audit, selection and combination took twice as long as before. Their messages waited behind the previous block on full links.
+- Two thirds of the slowest 2% at 200 a second were one near author's records of the first 7 s.
