@@ -89,6 +89,7 @@ and later pages can replace it. [docs/](../docs) describes the product. All revi
 - [Storage with full blocks](padded-storage.md)
 - [A replica's window and cold archive](cold-archive.md)
 - [Switching protocols at a block](staged-upgrades.md)
+- [A successor for a lost operator](succession.md)
 - [Binding directories to their node](directory-ownership.md)
 - [Operations: void rounds, diagnosis and pruning](operations.md)
 - [Capacity forecasts, and diagnoses that name a server](capacity.md)

@@ -29,6 +29,13 @@ type successorCache struct {
 // Time and memory are proportional to the roster, so equal calls share one result,
 // which the caller must not modify.
 func (c *Configuration) Apply(change *Change, blockRound uint64) (*Configuration, error) {
+	if change != nil && change.LastHash != (Hash{}) {
+		return nil, errors.New("change is a succession, which replicas do not order: use `meridian succession`")
+	}
+	return c.applySigned(change, blockRound)
+}
+
+func (c *Configuration) applySigned(change *Change, blockRound uint64) (*Configuration, error) {
 	if err := c.checkBase(change); err != nil {
 		return nil, err
 	}
@@ -60,9 +67,17 @@ func (c *Configuration) Apply(change *Change, blockRound uint64) (*Configuration
 func (c *Configuration) CheckSignatures(change *Change) (isSigned [GroupCount]bool) {
 	digest := change.SigningDigest()
 	for index := range c.Groups {
-		isSigned[index] = c.Groups[index].OperatorKey.Verify(digest, change.Signatures[index])
+		isSigned[index] = c.GetSigner(change, uint8(index)).Verify(digest, change.Signatures[index])
 	}
 	return isSigned
+}
+
+// GetSigner returns the operator key that signs change for group. For a lost group it is the successor's.
+func (c *Configuration) GetSigner(change *Change, group uint8) PublicKey {
+	if lostGroup, isSuccession := change.GetLostGroup(); isSuccession && lostGroup == group {
+		return change.Groups[group].OperatorKey
+	}
+	return c.Groups[group].OperatorKey
 }
 
 // PreviewChange is Apply without the signature checks, for reviewing a proposal.
@@ -71,6 +86,9 @@ func (c *Configuration) PreviewChange(change *Change, blockRound uint64) (*Confi
 		return nil, err
 	}
 	if _, err := change.MarshalBinary(); err != nil {
+		return nil, err
+	}
+	if err := change.checkSuccession(); err != nil {
 		return nil, err
 	}
 	next := c.Clone()

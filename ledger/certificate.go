@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"slices"
 
 	"meridian.example/meridian/internal/crypto/curve"
 )
@@ -26,6 +27,18 @@ type Certificate []ReplicaSignature
 // NewCertificate selects the lowest-indexed majority of every group from
 // signatures, which it does not verify. It reports false if there is no quorum.
 func NewCertificate(c *Configuration, signatures map[ServerID]Signature) (Certificate, bool) {
+	certificate, quorumSize := SelectMajorities(c, signatures), 0
+	for index := range c.Groups {
+		quorumSize += c.Groups[index].MajoritySize()
+	}
+	if len(certificate) < quorumSize {
+		return nil, false
+	}
+	return certificate, true
+}
+
+// SelectMajorities is NewCertificate, but takes what there is of a group without a majority.
+func SelectMajorities(c *Configuration, signatures map[ServerID]Signature) Certificate {
 	certificate := make(Certificate, 0, maxSignatureCount)
 	for groupIndex := range uint8(GroupCount) {
 		group := &c.Groups[groupIndex]
@@ -37,15 +50,12 @@ func NewCertificate(c *Configuration, signatures map[ServerID]Signature) (Certif
 				missingCount--
 			}
 		}
-		if missingCount > 0 {
-			return nil, false
-		}
 	}
-	return certificate, true
+	return certificate
 }
 
 // Verify checks that the certificate is canonical and that a quorum of
-// configuration's replicas signed digest.
+// configuration's replicas signed digest. An accepted succession may lack one group.
 func (c Certificate) Verify(configuration *Configuration, digest Hash) error {
 	var counts [GroupCount]int
 	for index := range c {
@@ -58,10 +68,15 @@ func (c Certificate) Verify(configuration *Configuration, digest Hash) error {
 		}
 		counts[id.Group]++
 	}
+	lostGroup := slices.Index(counts[:], 0)
 	for index, count := range counts {
-		if group := &configuration.Groups[index]; count != group.MajoritySize() {
+		if group := &configuration.Groups[index]; count != group.MajoritySize() && (index != lostGroup || slices.Contains(counts[index+1:], 0)) {
 			return fmt.Errorf("certificate has %d signatures of group %q, expected %d", count, group.Name, group.MajoritySize())
 		}
+	}
+	if lostGroup >= 0 && !slices.Contains(configuration.successions, digest) {
+		group := &configuration.Groups[lostGroup]
+		return fmt.Errorf("certificate has 0 signatures of group %q, expected %d: %w", group.Name, group.MajoritySize(), ErrUnacceptedSuccession)
 	}
 	keys, signatures := make([]*curve.VerifyingKey, len(c)), make([][len(Signature{})]byte, len(c))
 	for index, item := range c {

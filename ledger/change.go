@@ -13,7 +13,7 @@ import (
 const MaxChangeSize = 1 << 20
 
 // The format versions of a change that admits or activates pending members, and of one that names a
-// protocol or replaces a key file.
+// protocol, replaces a key file or is a succession.
 const activationVersion, protocolVersion = 2, 3
 
 // Change turns one configuration into the next. See [Configuration.Apply].
@@ -35,6 +35,8 @@ type Change struct {
 	// Replace names the members of Rotate whose key file is newly generated. They cannot read
 	// their earlier entries, so their recipients stop waiting for records that precede the change.
 	Replace []string
+	// LastHash, unless zero, makes the change a succession after that block.
+	LastHash Hash
 	// Signatures are by the base configuration's operators, of SigningDigest.
 	Signatures [GroupCount]Signature
 }
@@ -53,7 +55,7 @@ func (c *Change) Hash() Hash {
 
 // getVersion returns the earliest format version that can express c.
 func (c *Change) getVersion() int {
-	if c.Protocol != 0 || len(c.Replace) > 0 {
+	if c.Protocol != 0 || len(c.Replace) > 0 || c.LastHash != (Hash{}) {
 		return protocolVersion
 	}
 	isPending := func(m Member) bool { return m.Pending }
@@ -89,6 +91,7 @@ func (c *Change) appendProposal(buffer []byte) []byte {
 	}
 	if version >= protocolVersion {
 		buffer = appendList(binary.BigEndian.AppendUint32(buffer, c.Protocol), c.Replace, appendString)
+		buffer = append(buffer, c.LastHash[:]...)
 	}
 	return buffer
 }
@@ -140,6 +143,7 @@ func (c *Change) UnmarshalBinary(data []byte) error {
 	if version >= protocolVersion {
 		change.Protocol = d.readUint32()
 		change.Replace = readList(d, "replaced key file count", len(change.Rotate), d.readName)
+		change.LastHash = d.readHash()
 	}
 	if err := change.checkCanonicalVersion(version); err != nil {
 		d.setError("%w", err)
@@ -161,12 +165,13 @@ type changeJSON struct {
 	Activate   []uint32              `json:"activate,omitempty"`
 	Protocol   uint32                `json:"protocol,omitzero"`
 	Replace    []string              `json:"replace,omitempty"`
+	LastHash   Hash                  `json:"last_hash,omitzero"`
 	Signatures groupArray[Signature] `json:"signatures,omitzero"`
 }
 
 // MarshalJSON implements [json.Marshaler].
 func (c Change) MarshalJSON() ([]byte, error) {
-	return json.Marshal(changeJSON{c.getVersion(), c.BaseHash, c.Parameters, c.Groups, c.Admit, c.Rotate, c.Revoke, c.Activate, c.Protocol, c.Replace, c.Signatures})
+	return json.Marshal(changeJSON{c.getVersion(), c.BaseHash, c.Parameters, c.Groups, c.Admit, c.Rotate, c.Revoke, c.Activate, c.Protocol, c.Replace, c.LastHash, c.Signatures})
 }
 
 // UnmarshalJSON implements [json.Unmarshaler].
@@ -180,7 +185,7 @@ func (c *Change) UnmarshalJSON(data []byte) error {
 	if err := decodeDocument("change", data, &form, &form.Version, protocolVersion); err != nil {
 		return err
 	}
-	change := Change{form.BaseHash, form.Parameters, form.Groups, form.Admit, form.Rotate, form.Revoke, form.Activate, form.Protocol, form.Replace, form.Signatures}
+	change := Change{form.BaseHash, form.Parameters, form.Groups, form.Admit, form.Rotate, form.Revoke, form.Activate, form.Protocol, form.Replace, form.LastHash, form.Signatures}
 	if err := change.checkCanonicalVersion(form.Version); err != nil {
 		return fmt.Errorf("decode change: %w", err)
 	}

@@ -41,8 +41,9 @@ type Configuration struct {
 
 	// previousRoundDuration is the duration of round StartRound-1, or 0 in a genesis.
 	previousRoundDuration time.Duration
-	// trusted is inherited from the genesis.
-	trusted trustedHeaders
+	// trusted and successions are inherited from the genesis.
+	trusted     trustedHeaders
+	successions []Hash
 
 	hash          lazy[Hash]
 	jointKey      lazy[*envelope.JointKey]
@@ -68,7 +69,7 @@ func (l *lazy[T]) getValue(compute func() T) T {
 func (c *Configuration) Clone() *Configuration {
 	clone := &Configuration{
 		Sequence: c.Sequence, Salt: c.Salt, StartTime: c.StartTime, StartRound: c.StartRound,
-		Parameters: c.Parameters, Members: slices.Clone(c.Members), Protocol: c.Protocol, previousRoundDuration: c.previousRoundDuration, trusted: c.trusted,
+		Parameters: c.Parameters, Members: slices.Clone(c.Members), Protocol: c.Protocol, previousRoundDuration: c.previousRoundDuration, trusted: c.trusted, successions: c.successions,
 	}
 	for index := range c.Groups {
 		clone.Groups[index] = *c.Groups[index].Clone()

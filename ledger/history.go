@@ -42,7 +42,7 @@ func (h *History) ApplyTransitions(blocks ...*Block) error {
 				h.retiredKeys[uint32(index)] = append(h.retiredKeys[uint32(index)], member.PublicKey)
 			}
 		}
-		replaced.Configuration = &Configuration{Sequence: c.Sequence, Parameters: c.Parameters, Groups: c.Groups, trusted: c.trusted}
+		replaced.Configuration = &Configuration{Sequence: c.Sequence, Parameters: c.Parameters, Groups: c.Groups, trusted: c.trusted, successions: c.successions}
 		replaced.Configuration.hash.getValue(c.Hash)
 		h.tip, h.replacedTips, h.verifiedHeaders = next, append(h.replacedTips, replaced), nil
 	}

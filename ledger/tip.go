@@ -64,15 +64,40 @@ func (t Tip) SkipTo(c *Checkpoint) (Tip, error) {
 	return tip.applyHeader(&c.Header, nil)
 }
 
-func (t Tip) verifySuccessor(h *Header, certificate Certificate) error {
+func (t Tip) checkHeight(h *Header) error {
 	if h.Height != t.Height+1 {
 		return fmt.Errorf("block has height %d, expected %d", h.Height, t.Height+1)
+	}
+	return nil
+}
+
+func (t Tip) verifySuccessor(h *Header, certificate Certificate) error {
+	if err := t.checkHeight(h); err != nil {
+		return err
 	}
 	return t.verifyDescendant(h, certificate)
 }
 
 // verifyDescendant checks that t's configuration certified h at any later height.
 func (t Tip) verifyDescendant(h *Header, certificate Certificate) error {
+	if err := t.checkDescendant(h); err != nil {
+		return err
+	}
+	if err := certificate.Verify(t.Configuration, h.Hash()); err != nil {
+		return fmt.Errorf("block %d: %w", h.Height, err)
+	}
+	return nil
+}
+
+// PreviewBlock is Extend without the check of the certificate.
+func (t Tip) PreviewBlock(block *Block) (Tip, error) {
+	if err := cmp.Or(t.checkHeight(&block.Header), t.checkDescendant(&block.Header), block.VerifyBody()); err != nil {
+		return t, err
+	}
+	return t.applyHeader(&block.Header, block.Change)
+}
+
+func (t Tip) checkDescendant(h *Header) error {
 	c := t.Configuration
 	switch {
 	case h.Height <= t.Height:
@@ -88,7 +113,7 @@ func (t Tip) verifyDescendant(h *Header, certificate Certificate) error {
 	case uint64(h.EntryCount) > uint64(c.Parameters.RoundCapacity):
 		return fmt.Errorf("block %d has entry_count %d, expected at most %d", h.Height, h.EntryCount, c.Parameters.RoundCapacity)
 	}
-	if err := cmp.Or(h.validate(), c.trusted.checkHeader(h, c.Sequence), certificate.Verify(c, h.Hash())); err != nil {
+	if err := cmp.Or(h.validate(), c.trusted.checkHeader(h, c.Sequence)); err != nil {
 		return fmt.Errorf("block %d: %w", h.Height, err)
 	}
 	return nil
@@ -99,7 +124,7 @@ func (t Tip) applyHeader(h *Header, change *Change) (Tip, error) {
 	next := t.Configuration
 	if change != nil {
 		var err error
-		if next, err = next.Apply(change, h.Round); err != nil {
+		if next, err = next.applyChange(h, change); err != nil {
 			return t, fmt.Errorf("block %d: %w", h.Height, err)
 		}
 		if next.Hash() != h.NextConfigurationHash {

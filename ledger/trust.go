@@ -82,9 +82,11 @@ func (g *Genesis) CheckTrust(h *Header, sequence uint64) error {
 	return g.Configuration.trusted.checkHeader(h, sequence)
 }
 
-// ApplyTrust gives c, a decoded configuration of this ledger, the trusted checkpoint, which no
-// encoding holds.
-func (g *Genesis) ApplyTrust(c *Configuration) { c.trusted = g.Configuration.trusted }
+// ApplyTrust gives c, a decoded configuration of this ledger, the trusted checkpoint and the accepted
+// successions, which no encoding holds.
+func (g *Genesis) ApplyTrust(c *Configuration) {
+	c.trusted, c.successions = g.Configuration.trusted, g.Configuration.successions
+}
 
 // Certification identifies the configuration whose replica keys a proof relies on.
 type Certification struct {

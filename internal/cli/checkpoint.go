@@ -16,12 +16,14 @@ import (
 const adminFlagUsage = "`HOST:PORT` of a replica's admin endpoint"
 
 // tipSource is the flags that select a verified chain position.
-type tipSource struct{ genesisPath, checkpointPath, adminAddress string }
+type tipSource struct {
+	*genesisSource
+	checkpointPath, adminAddress string
+}
 
 // addTipFlags adds --genesis and a choice of --admin and --checkpoint.
 func addTipFlags(command *cobra.Command) *tipSource {
-	s := new(tipSource)
-	addGenesisFlag(command, &s.genesisPath)
+	s := &tipSource{genesisSource: addGenesisFlags(command)}
 	command.Flags().StringVar(&s.adminAddress, "admin", "", adminFlagUsage+", to fetch the current configuration")
 	command.Flags().StringVar(&s.checkpointPath, "checkpoint", "", "checkpoint `FILE` with the current configuration, for use offline")
 	command.MarkFlagsMutuallyExclusive("admin", "checkpoint")
@@ -46,15 +48,14 @@ func setChainAction(command *cobra.Command, action func(chain verifiedChain, arg
 
 // addAdminFlags adds --genesis and a required --admin.
 func addAdminFlags(command *cobra.Command) *tipSource {
-	s := new(tipSource)
-	addGenesisFlag(command, &s.genesisPath)
+	s := &tipSource{genesisSource: addGenesisFlags(command)}
 	addRequiredFlag(command, &s.adminAddress, "admin", adminFlagUsage)
 	refuseEmptyFlags(command, "admin")
 	return s
 }
 
 func (s *tipSource) newAdminClient() (*ceremony.AdminClient, error) {
-	genesis, err := config.LoadGenesis(s.genesisPath)
+	genesis, err := s.loadGenesis()
 	if err != nil {
 		return nil, err
 	}
@@ -73,7 +74,7 @@ type verifiedChain struct {
 
 // loadChain returns the genesis position if neither --admin nor --checkpoint is set.
 func (s *tipSource) loadChain(ctx context.Context) (chain verifiedChain, err error) {
-	chain.genesis, err = config.LoadGenesis(s.genesisPath)
+	chain.genesis, err = s.loadGenesis()
 	switch {
 	case err != nil:
 	case s.adminAddress != "":

@@ -66,7 +66,7 @@ func loadLeakcheckOptions(settingsPath string, options *leakcheck.NodeOptions) e
 		return fmt.Errorf("api_token_file: %w", err)
 	}
 	options.APIAddress, options.APIToken = settings.APIAddress, string(token)
-	options.Genesis, err = config.LoadGenesis(settings.Genesis)
+	options.Genesis, err = config.LoadGenesis(settings.Genesis, settings.Successions...)
 	return err
 }
 

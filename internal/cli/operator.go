@@ -14,6 +14,8 @@ import (
 
 	"meridian.example/meridian/internal/cli/ceremony"
 	"meridian.example/meridian/internal/cli/display"
+	"meridian.example/meridian/internal/config"
+	"meridian.example/meridian/ledger"
 )
 
 // newParentCommand returns a command that fails on an unknown subcommand.
@@ -45,8 +47,25 @@ func refuseEmptyFlags(command *cobra.Command, names ...string) {
 	}
 }
 
-func addGenesisFlag(command *cobra.Command, path *string) {
-	addRequiredFlag(command, path, "genesis", "genesis `FILE` of the ledger")
+// genesisSource is the flags that select a ledger and the successions that the command accepts.
+type genesisSource struct {
+	genesisPath string
+	successions []ledger.Hash
+}
+
+func addGenesisFlags(command *cobra.Command) *genesisSource {
+	s := new(genesisSource)
+	addRequiredFlag(command, &s.genesisPath, "genesis", "genesis `FILE` of the ledger")
+	command.Flags().Func("succession", "accept the succession of a lost operator with this `HASH` (repeatable)", func(text string) error {
+		hash, err := ledger.ParseHash(text)
+		s.successions = append(s.successions, hash)
+		return err
+	})
+	return s
+}
+
+func (s *genesisSource) loadGenesis() (*ledger.Genesis, error) {
+	return config.LoadGenesis(s.genesisPath, s.successions...)
 }
 
 // printReport writes text to standard output with tab-separated columns aligned.

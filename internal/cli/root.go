@@ -40,6 +40,7 @@ func newRootCommand() *cobra.Command {
 		newKeyCommand(),
 		newGenesisCommand(),
 		newChangeCommand(),
+		newSuccessionCommand(),
 		newConfigurationCommand(),
 		newCheckpointCommand(),
 		newVerifyCommand(),

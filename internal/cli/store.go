@@ -75,14 +75,13 @@ func newStoreRestoreCommand() *cobra.Command {
 // configureStoreCommand makes command print the report of run, which describes the
 // directory in its last argument.
 func configureStoreCommand(run func(context.Context, []string, backup.Layout) (*backup.Report, error), command *cobra.Command) *cobra.Command {
-	var genesisPath string
-	addGenesisFlag(command, &genesisPath)
+	source := addGenesisFlags(command)
 	archive := command.Flags().String("archive", "", "directory or `URL` of a replica's cold archive, if that is not in its data directory")
 	credentialsFile := command.Flags().String("archive-credentials", "", "`FILE` with the credentials for the archive's URL")
 	printResult := addReportFormatFlag(command)
 	command.Long = fmt.Sprintf("%s.\nThe exit code is %d if the command completes but finds damage.", command.Short, exitCodeDamagedStore)
 	command.RunE = func(command *cobra.Command, paths []string) error {
-		genesis, err := config.LoadGenesis(genesisPath)
+		genesis, err := source.loadGenesis()
 		if err != nil {
 			return err
 		}
@@ -149,7 +148,7 @@ func newStoreInitCommand() *cobra.Command {
 		if settings.DataDirectory == "" {
 			return fmt.Errorf("%s has no data_dir: a replica needs one, and a stand-alone worker needs no initialization", settingsPath)
 		}
-		genesis, err := config.LoadGenesis(settings.Genesis)
+		genesis, err := config.LoadGenesis(settings.Genesis, settings.Successions...)
 		if err != nil {
 			return err
 		}

@@ -11,11 +11,12 @@ import (
 
 // addTrustFlags adds --genesis and --trusted-checkpoint. The result loads both.
 func addTrustFlags(command *cobra.Command) func() (*ledger.Genesis, error) {
-	var genesisPath string
-	addGenesisFlag(command, &genesisPath)
+	source := addGenesisFlags(command)
 	checkpointPath := command.Flags().String("trusted-checkpoint", "", "recent checkpoint `FILE`, which shows the server keys that are retired")
 	refuseEmptyFlags(command, "trusted-checkpoint")
-	return func() (*ledger.Genesis, error) { return config.LoadTrustedGenesis(genesisPath, *checkpointPath) }
+	return func() (*ledger.Genesis, error) {
+		return config.LoadTrustedGenesis(source.genesisPath, *checkpointPath, source.successions...)
+	}
 }
 
 // addTrustedHeightFlag adds the flag of a command that writes a proof.

@@ -59,8 +59,14 @@ func saveJSON(path string, value any, mode fs.FileMode) error {
 	return vfs.WriteFileAtomically(path, append(text, '\n'), mode)
 }
 
-// LoadGenesis reads and validates a genesis file.
-func LoadGenesis(path string) (*ledger.Genesis, error) { return LoadDocument[ledger.Genesis](path) }
+// LoadGenesis reads and validates a genesis file. The result accepts successions.
+func LoadGenesis(path string, successions ...ledger.Hash) (*ledger.Genesis, error) {
+	genesis, err := LoadDocument[ledger.Genesis](path)
+	if err != nil {
+		return nil, err
+	}
+	return genesis.WithSuccessions(successions...), nil
+}
 
 // SaveGenesis validates genesis and writes it atomically.
 func SaveGenesis(path string, genesis *ledger.Genesis) error { return SaveDocument(path, genesis) }

@@ -14,6 +14,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"meridian.example/meridian/internal/storage/vfs"
+	"meridian.example/meridian/ledger"
 )
 
 const (
@@ -34,6 +35,8 @@ type ServerSettings struct {
 	// TrustedCheckpoint is an optional file. The node refuses every chain that contradicts
 	// it, even one that retired keys have signed.
 	TrustedCheckpoint string `toml:"trusted_checkpoint,omitempty"`
+	// Successions are the hashes of the blocks that the node accepts although only two groups have certified them.
+	Successions []ledger.Hash `toml:"successions,omitempty"`
 	// KeyFiles hold the server's key and, for a replica, its group's key.
 	KeyFiles []string `toml:"key_files"`
 	// DataDirectory is empty for a stand-alone worker.
@@ -82,6 +85,8 @@ type MemberSettings struct {
 	APITLSKeyFile         string `toml:"api_tls_key_file,omitempty"`
 	// TrustedCheckpoint is as in ServerSettings. Its default is Checkpoint.
 	TrustedCheckpoint string `toml:"trusted_checkpoint,omitempty"`
+	// Successions is as in ServerSettings.
+	Successions []ledger.Hash `toml:"successions,omitempty"`
 	// Checkpoint is an optional file after whose height an empty store starts.
 	Checkpoint string `toml:"checkpoint,omitempty"`
 	// ForkFreeHeight confirms that no fork began up to that height, so that private data of those

@@ -8,14 +8,14 @@ import (
 
 // LoadTrustedGenesis is LoadGenesis followed by [ledger.Genesis.WithTrustedCheckpoint],
 // unless checkpointPath is empty.
-func LoadTrustedGenesis(genesisPath, checkpointPath string) (*ledger.Genesis, error) {
-	genesis, _, err := LoadGenesisAndCheckpoint(genesisPath, checkpointPath)
+func LoadTrustedGenesis(genesisPath, checkpointPath string, successions ...ledger.Hash) (*ledger.Genesis, error) {
+	genesis, _, err := LoadGenesisAndCheckpoint(genesisPath, checkpointPath, successions...)
 	return genesis, err
 }
 
 // LoadGenesisAndCheckpoint is LoadTrustedGenesis, and also returns the checkpoint, or nil.
-func LoadGenesisAndCheckpoint(genesisPath, checkpointPath string) (*ledger.Genesis, *ledger.Checkpoint, error) {
-	genesis, err := LoadGenesis(genesisPath)
+func LoadGenesisAndCheckpoint(genesisPath, checkpointPath string, successions ...ledger.Hash) (*ledger.Genesis, *ledger.Checkpoint, error) {
+	genesis, err := LoadGenesis(genesisPath, successions...)
 	if err != nil || checkpointPath == "" {
 		return genesis, nil, err
 	}

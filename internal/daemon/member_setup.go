@@ -32,7 +32,7 @@ func newMemberSetup(settings *config.MemberSettings) *memberSetup {
 
 func (s *memberSetup) loadFiles() (err error) {
 	settings, options := s.settings, &s.options
-	options.Genesis, s.trustedCheckpoint, err = config.LoadGenesisAndCheckpoint(settings.Genesis, cmp.Or(settings.TrustedCheckpoint, settings.Checkpoint))
+	options.Genesis, s.trustedCheckpoint, err = config.LoadGenesisAndCheckpoint(settings.Genesis, cmp.Or(settings.TrustedCheckpoint, settings.Checkpoint), settings.Successions...)
 	if err != nil {
 		return err
 	}

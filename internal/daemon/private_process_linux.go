@@ -93,8 +93,8 @@ func (i *privateInput) buildSetup(secrets *sharedSecrets) (*memberSetup, error) 
 	s := newMemberSetup(settings)
 	var keyErr, trustErr error
 	s.options.Keyring, keyErr = config.DecodeKeyFile(i.KeyFile)
-	if s.options.Genesis = i.Genesis; i.TrustedCheckpoint != nil {
-		s.options.Genesis, trustErr = i.Genesis.WithTrustedCheckpoint(i.TrustedCheckpoint)
+	if s.options.Genesis = i.Genesis.WithSuccessions(settings.Successions...); i.TrustedCheckpoint != nil {
+		s.options.Genesis, trustErr = s.options.Genesis.WithTrustedCheckpoint(i.TrustedCheckpoint)
 	}
 	s.secrets = newMemberSecrets(settings, s.options.Keyring)
 	return s, errors.Join(keyErr, trustErr, s.secrets.shareSecrets(secrets))

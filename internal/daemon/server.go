@@ -57,6 +57,29 @@ func InitializeReplica(settings *config.ServerSettings, genesis *ledger.Genesis)
 	return useStorage(settings.DataDirectory, genesis, keyring, store.Options{}, (*replica.Storage).Initialize)
 }
 
+// StoppedReplica has the files of a replica that does not run.
+type StoppedReplica struct {
+	Genesis *ledger.Genesis
+	Keyring *config.Keyring
+	Storage *replica.Storage
+}
+
+// UseStoppedReplica opens a replica's files for the duration of action.
+func UseStoppedReplica(settings *config.ServerSettings, action func(StoppedReplica) error) error {
+	if settings.DataDirectory == "" {
+		return errors.New("the settings have no data_dir: use those of a replica")
+	}
+	genesis, genesisErr := config.LoadTrustedGenesis(settings.Genesis, settings.TrustedCheckpoint, settings.Successions...)
+	keyring, keyringErr := config.LoadKeyring(settings.KeyFiles...)
+	_, window, windowErr := prepareArchive(settings)
+	if err := errors.Join(genesisErr, keyringErr, windowErr); err != nil {
+		return err
+	}
+	return useStorage(settings.DataDirectory, genesis, keyring, window, func(storage *replica.Storage) error {
+		return action(StoppedReplica{genesis, keyring, storage})
+	})
+}
+
 // RunServer runs a replica or a stand-alone worker until ctx ends or it fails.
 func RunServer(ctx context.Context, settings *config.ServerSettings) error {
 	return RunObservedServer(ctx, settings, nil)
@@ -74,7 +97,7 @@ func RunObservedServer(ctx context.Context, settings *config.ServerSettings, obs
 	defer stopLogger()
 	options := server.Options{Logger: logger, Random: rand.Reader, BootstrapAddresses: settings.BootstrapAddresses}
 	options.FanoutRate, options.IsRateAssumed = settings.GetFanoutRate(), settings.FanoutMbitPerSecond == 0
-	options.Genesis, err = config.LoadTrustedGenesis(settings.Genesis, settings.TrustedCheckpoint)
+	options.Genesis, err = config.LoadTrustedGenesis(settings.Genesis, settings.TrustedCheckpoint, settings.Successions...)
 	if err != nil {
 		return err
 	}

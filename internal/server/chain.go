@@ -39,9 +39,6 @@ func (s *Server) applyConfiguration() {
 	}
 	s.aggregator, s.loopback = nil, nil
 	if s.replica != nil {
-		if isProtocolRetired(s.tip) {
-			s.replica.SetSuspended(true)
-		}
 		s.replica.SetIdentity(s.identity)
 	}
 	s.recorder.Configure(s.tip.Configuration, s.identity)
@@ -72,6 +69,9 @@ func (s *Server) applyConfiguration() {
 func (s *Server) setTip(tip ledger.Tip) {
 	isChanged := tip.Configuration.Sequence != s.tip.Configuration.Sequence
 	s.tip, s.supervision.stallTime = tip, s.options.Host.Now()
+	if s.replica != nil {
+		s.replica.SetSuspended(s.isSuspended())
+	}
 	if isChanged {
 		// Certificates above the change could not be verified until now.
 		s.evidence.hasHeardWitnesses, s.evidence.changeHeight = false, tip.Height

@@ -63,6 +63,8 @@ type Status struct {
 	Identity *protocol.Identity
 	// KnownHeight is the highest height that a certificate, or the replicas of two groups, attest.
 	KnownHeight uint64
+	// SignedHeight is the highest block that a replica has signed or stored, and 0 on a stand-alone worker.
+	SignedHeight uint64
 	// Fork is nil unless a fork has stopped the server.
 	Fork *witness.Fork
 	// IsRestoring is true while the server fetches blocks from members.
@@ -310,9 +312,13 @@ func (s *Server) CountMemberConnections() int { return s.worker.CountSessions() 
 func (s *Server) publishStatus() {
 	// isReady covers only the groups to which the server has links.
 	isWorkerInPause := s.replica == nil && s.supervision.pausedGroups != 0
+	var signedHeight uint64
+	if s.replica != nil {
+		signedHeight = s.replica.GetSignedHeight()
+	}
 	s.status.Store(&Status{
 		Tip: s.tip, Identity: s.identity, IsReady: s.isReady && !isWorkerInPause && !isProtocolRetired(s.tip), IsAggregator: s.isAggregator(),
-		KnownHeight: s.getKnownHeight(), Fork: s.evidence.fork, IsRestoring: s.restoration.isActive, LacksGroupKey: s.lacksGroupKey(),
+		KnownHeight: s.getKnownHeight(), SignedHeight: signedHeight, Fork: s.evidence.fork, IsRestoring: s.restoration.isActive, LacksGroupKey: s.lacksGroupKey(),
 		LiveReplicaCounts: s.countLiveReplicas(), ClockOffset: s.clock.GetWallOffset(), UpdateTime: s.options.Host.Now(),
 	})
 }

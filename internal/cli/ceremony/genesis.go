@@ -16,10 +16,7 @@ type ParametersFunc func(defaults ledger.Parameters) (ledger.Parameters, error)
 // CreateGenesis assembles a genesis from public files. It sorts them by name, so
 // everyone with the same arguments and files computes the same ledger ID.
 func CreateGenesis(name string, startTime time.Time, overrideParameters ParametersFunc, identities []Identity) (*ledger.Genesis, error) {
-	byRole := make(map[Role][]Identity)
-	for _, identity := range slices.SortedFunc(slices.Values(identities), func(a, b Identity) int { return strings.Compare(a.Name, b.Name) }) {
-		byRole[identity.Role] = append(byRole[identity.Role], identity)
-	}
+	byRole := sortByRole(identities)
 	operatorNames, groupNames := listNames(byRole[RoleOperator]), listNames(byRole[RoleGroup])
 	if len(groupNames) != ledger.GroupCount || !slices.Equal(operatorNames, groupNames) {
 		return nil, fmt.Errorf("found operator files for %q and group files for %q, expected one of each for %d groups",
@@ -32,13 +29,8 @@ func CreateGenesis(name string, startTime time.Time, overrideParameters Paramete
 	c := &ledger.Configuration{
 		Salt: ledger.ComputeHash("salt", []byte(name)), StartTime: startTime.UTC(), StartRound: 1, Parameters: parameters,
 	}
-	for index, group := range byRole[RoleGroup] {
-		c.Groups[index] = ledger.Group{Name: group.Name, OperatorKey: byRole[RoleOperator][index].PublicKey, EncryptionKey: group.EncryptionKey}
-	}
-	for _, server := range slices.Concat(byRole[RoleReplica], byRole[RoleWorker]) {
-		if err := addServer(c, server); err != nil {
-			return nil, err
-		}
+	if err := fillGroups(c, byRole); err != nil {
+		return nil, err
 	}
 	for _, member := range byRole[RoleMember] {
 		c.Members = append(c.Members, member.toMember())
@@ -48,6 +40,28 @@ func CreateGenesis(name string, startTime time.Time, overrideParameters Paramete
 		return nil, err
 	}
 	return genesis, cmp.Or(c.CheckLimits(), parameters.CheckNewCellCount())
+}
+
+// sortByRole returns the identities of each role in the order of their names.
+func sortByRole(identities []Identity) map[Role][]Identity {
+	byRole := make(map[Role][]Identity)
+	for _, identity := range slices.SortedFunc(slices.Values(identities), func(a, b Identity) int { return strings.Compare(a.Name, b.Name) }) {
+		byRole[identity.Role] = append(byRole[identity.Role], identity)
+	}
+	return byRole
+}
+
+// fillGroups sets the first groups of c. byRole has one operator for each group.
+func fillGroups(c *ledger.Configuration, byRole map[Role][]Identity) error {
+	for index, group := range byRole[RoleGroup] {
+		c.Groups[index] = ledger.Group{Name: group.Name, OperatorKey: byRole[RoleOperator][index].PublicKey, EncryptionKey: group.EncryptionKey}
+	}
+	for _, server := range slices.Concat(byRole[RoleReplica], byRole[RoleWorker]) {
+		if err := addServer(c, server); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func listNames(identities []Identity) (names []string) {

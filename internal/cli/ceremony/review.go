@@ -96,6 +96,9 @@ type Review struct {
 // ReviewChange checks that replicas will accept change once it is signed, and describes it.
 func ReviewChange(state State, loads Loads, change *ledger.Change) (*Review, error) {
 	base := state.Configuration
+	if _, isSuccession := change.GetLostGroup(); isSuccession {
+		return nil, errors.New("change is a succession: use `meridian succession`")
+	}
 	next, err := base.PreviewChange(change, base.StartRound)
 	if err != nil {
 		return nil, err
@@ -148,8 +151,8 @@ func listPauseRisks(state State, next *ledger.Configuration) []string {
 // SignChange adds the signature of each operator of base whose key is in keyring.
 func SignChange(base *ledger.Configuration, change *ledger.Change, keyring *config.Keyring) error {
 	err := fmt.Errorf("key file holds no operator key of configuration %d", base.Sequence)
-	for index, group := range base.Groups {
-		if key := keyring.FindSigningKey(group.OperatorKey); key != nil {
+	for index := range uint8(ledger.GroupCount) {
+		if key := keyring.FindSigningKey(base.GetSigner(change, index)); key != nil {
 			change.Signatures[index], err = ledger.Sign(key, change.SigningDigest()), nil
 		}
 	}

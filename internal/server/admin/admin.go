@@ -35,6 +35,7 @@ const (
 type Status struct {
 	Height                uint64            `json:"height"`
 	KnownHeight           uint64            `json:"known_height"`
+	SignedHeight          uint64            `json:"signed_height"`
 	Round                 uint64            `json:"round"`
 	Hash                  ledger.Hash       `json:"hash"`
 	ConfigurationSequence uint64            `json:"configuration_sequence"`
@@ -118,7 +119,7 @@ func (e *endpoint) getReadiness(request *httpserver.Request) (int, any) {
 func (e *endpoint) getStatus(*httpserver.Request) (int, any) {
 	status := e.server.GetStatus()
 	return http.StatusOK, Status{
-		Height: status.Tip.Height, KnownHeight: status.KnownHeight, Round: status.Tip.Round, Hash: status.Tip.Hash,
+		Height: status.Tip.Height, KnownHeight: status.KnownHeight, SignedHeight: status.SignedHeight, Round: status.Tip.Round, Hash: status.Tip.Hash,
 		ConfigurationSequence: status.Tip.Configuration.Sequence,
 		IsConfigured:          status.Identity != nil, IsReady: e.isReady(), IsAggregator: status.IsAggregator,
 		Alarms: e.server.Recorder().ListAlarms(), Version: version.Get(),

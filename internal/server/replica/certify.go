@@ -117,7 +117,7 @@ func (r *Replica) setAdmission(header *ledger.Header, decided *decodedProposal) 
 
 // signBlock syncs the block to disk and then sends this replica's signature.
 func (r *Replica) signBlock(h *height) {
-	block := r.findSavedBlock()
+	block := r.Storage.GetSignedBlock()
 	if block == nil {
 		var keys *protocol.EntryKeys
 		block, keys = r.buildBlock(h)

@@ -96,7 +96,7 @@ func (r *Replica) advanceHeight() bool {
 		return false
 	case h.attempts == nil:
 		r.releaseShares(h)
-	case r.findSavedBlock() != nil || r.collectShares(h):
+	case r.Storage.GetSignedBlock() != nil || r.collectShares(h):
 		r.signBlock(h)
 	default:
 		return false
@@ -108,7 +108,7 @@ func (r *Replica) advanceHeight() bool {
 // whether there were any.
 func (r *Replica) applyConsensusOutput(h *height) bool {
 	output := h.instance.TakeOutput()
-	if output.State != nil && !r.checkStorage(r.Storage.saveState(*output.State, r.findSavedBlock())) {
+	if output.State != nil && !r.checkStorage(r.Storage.saveState(*output.State, r.Storage.GetSignedBlock())) {
 		return true
 	}
 	for _, e := range output.Messages {

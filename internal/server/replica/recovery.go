@@ -82,18 +82,9 @@ func (r *Replica) HandleRecoveryReply(sender ledger.PublicKey, reply *consensus.
 		}
 	}
 	state, isFinished := r.recovery.replies.Finish(r.newConsensusOptions(), r.Storage.state.Consensus)
-	if !isFinished || !r.checkStorage(r.Storage.saveState(state, r.findSavedBlock())) {
+	if !isFinished || !r.checkStorage(r.Storage.saveState(state, r.Storage.GetSignedBlock())) {
 		return
 	}
 	r.recovery = nil
 	r.Recorder.Logger.Info("start-up recovery finished", "height", r.tip.Height)
-}
-
-// findSavedBlock returns the uncertified block of the current height, if the
-// durable state has one.
-func (r *Replica) findSavedBlock() *ledger.Block {
-	if block := r.Storage.state.Block; block != nil && block.Header.Height == r.tip.Height+1 {
-		return block
-	}
-	return nil
 }

@@ -123,7 +123,7 @@ func (r *Replica) GetSignedHeight() uint64 {
 // AttachCertificate returns the stored, uncertified block of the next height with certificate, which
 // it does not verify. The result is nil unless that block has header.
 func (r *Replica) AttachCertificate(header *ledger.Header, certificate ledger.Certificate) *ledger.Block {
-	saved := r.findSavedBlock()
+	saved := r.Storage.GetSignedBlock()
 	if saved == nil || saved.Header.Hash() != header.Hash() {
 		return nil
 	}

@@ -34,6 +34,7 @@ type Storage struct {
 	genesis   *ledger.Genesis
 	stateFile *store.StateFile
 	state     durableState
+	fence     Fence
 	// isInitialized is false for an empty disk, which may have lost votes.
 	isInitialized bool
 	// isRestored is true while the directory has restoredFileName.
@@ -65,7 +66,7 @@ func OpenStorageWithWindow(directory vfs.FS, genesis *ledger.Genesis, options st
 		return nil, errors.Join(err, blocks.Close())
 	}
 	s := &Storage{Blocks: blocks, Directory: directory, genesis: genesis, stateFile: stateFile, isInitialized: data != nil, hasUnsyncedBlocks: true}
-	if err := masked.OverwriteBadSectors(); err != nil {
+	if err := errors.Join(masked.OverwriteBadSectors(), s.loadFence()); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
 	if s.isInitialized {

@@ -66,6 +66,7 @@ var contentRules = []contentRule{
 	newContentRule(PolicyCopied,
 		`((ledger|inbox|sent|outbox)/)?`+markerPrefix+`[^/]*`,
 		`fork-[^/]*`,
+		FenceName,
 		SubscriptionsName,
 		ColdName+`/v1-[0-9a-f]{16}-\d+/\d+-\d+\.blocks`,
 		`ledger/v\d-[0-9a-f]{16}-(\d+-\d+\.(blocks|offsets)|\d+\.(first|synced|hashes)|[ab]\.transitions|configuration\.snapshot|window|headers)`,

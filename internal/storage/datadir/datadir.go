@@ -32,6 +32,8 @@ const (
 	SubscriptionsName = "subscriptions-v1"
 	// ProtocolPrefix and a version name the empty file of a node that has switched to that protocol.
 	ProtocolPrefix = "protocol-"
+	// FenceName is the file of a replica that has certified a succession.
+	FenceName = "succession-v1.json"
 	// StagingName is the subdirectory that holds a backup or a restore until it is complete.
 	StagingName = "incomplete"
 	// ManifestName lists the private files of a backup. It is void once a node uses the directory.

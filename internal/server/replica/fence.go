@@ -1,0 +1,57 @@
+package replica
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"meridian.example/meridian/internal/storage/datadir"
+	"meridian.example/meridian/internal/storage/vfs"
+	"meridian.example/meridian/ledger"
+)
+
+// Fence is what a replica has promised by certifying a succession.
+type Fence struct {
+	// Height is that of the succession. The replica votes for no block up to it.
+	Height uint64 `json:"height"`
+	// KeptHash is zero, or the uncertified block before the succession that the replica has signed.
+	KeptHash ledger.Hash `json:"kept_hash"`
+}
+
+func (s *Storage) loadFence() error {
+	data, err := vfs.ReadFile(s.Directory, datadir.FenceName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err == nil {
+		err = json.Unmarshal(data, &s.fence)
+	}
+	if err != nil {
+		return fmt.Errorf("read %s: %w", datadir.FenceName, err)
+	}
+	return nil
+}
+
+// GetFence returns the zero value unless the replica has certified a succession.
+func (s *Storage) GetFence() Fence { return s.fence }
+
+// SaveFence durably replaces the fence. It must precede the replica's signature of a succession.
+func (s *Storage) SaveFence(fence Fence) error {
+	data, err := json.Marshal(fence)
+	if err == nil {
+		err = vfs.ReplaceFile(s.Directory, datadir.FenceName, data)
+	}
+	if err != nil {
+		return fmt.Errorf("write %s: %w", datadir.FenceName, err)
+	}
+	s.fence = fence
+	return nil
+}
+
+// GetSignedBlock returns nil, or the block after the tip that the replica has signed.
+func (s *Storage) GetSignedBlock() *ledger.Block {
+	if block := s.state.Block; block != nil && block.Header.Height == s.Blocks.Tip().Height+1 {
+		return block
+	}
+	return nil
+}
