@@ -69,3 +69,8 @@ Commit 314391d has datagrams for far members and sums tables in slices, and stil
 - Datagrams gave far members the median of near ones. But the last far member of a round now took 5 s instead of 1.9 s, so their p99 did not move.
 - The servers were 60% idle, and yet audit, selection and combination took twice as long as before. Their messages waited behind the previous block on full links.
 - Two thirds of the slowest 2% at 200 a second were one near author's records of the first 7 s.
+
+## The third question
+
+Does the world load run at its full size, and where does its time go? Sums among 25 workers, 10,000 audit items and replicas without members exist only at that size.
+It needs 90 servers with 4 cores. A members' machine with 8 cores carries 100 processes beside its tunnel and other tenants, so 100 of those.
