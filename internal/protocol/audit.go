@@ -1,10 +1,12 @@
 package protocol
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 
 	"meridian.example/meridian/internal/crypto/attempt"
+	"meridian.example/meridian/internal/parallel"
 	"meridian.example/meridian/internal/protocol/admission"
 	"meridian.example/meridian/ledger"
 )
@@ -108,9 +110,8 @@ func (b *AuditBundle) Verify(ledgerID ledger.Hash, configuration *ledger.Configu
 		if list.Round != b.Round || index > 0 && list.Worker <= b.Lists[index-1].Worker {
 			return fmt.Errorf("audit bundle for round %d has a list of worker %d for round %d at index %d", b.Round, list.Worker, list.Round, index)
 		}
-		if err := list.Verify(ledgerID, configuration, aggregator); err != nil {
-			return err
-		}
 	}
-	return nil
+	errs := make([]error, len(b.Lists))
+	parallel.ForEach(len(errs), func(index int) { errs[index] = b.Lists[index].Verify(ledgerID, configuration, aggregator) })
+	return cmp.Or(errs...)
 }

@@ -102,6 +102,14 @@ func (e *EncryptedPayload) Decrypt(key *CipherKey, buffer *EncryptedPayload) []b
 	return decodePayload(buffer[:])
 }
 
+// Encrypt sets e so that Decrypt returns payload, of 1 to MaxPayloadSize bytes. The result belongs to no attempt.
+func (e *EncryptedPayload) Encrypt(key *CipherKey, payload []byte) {
+	*e = EncryptedPayload{}
+	binary.LittleEndian.PutUint64(e[:], uint64(len(payload)))
+	copy(e[dataOffset-lengthOffset:], payload)
+	key.applyKeystream(e[:], e[:], lengthOffset)
+}
+
 // decodePayload takes the plaintext of an EncryptedPayload.
 func decodePayload(plaintext []byte) []byte {
 	length, data := binary.LittleEndian.Uint64(plaintext), plaintext[dataOffset-lengthOffset:]

@@ -17,9 +17,9 @@ func TestForecastScalesOnlyTheWorkForMembers(t *testing.T) {
 		gap                                           ledger.Gap
 		expectedLinkPercent, expectedProcessorPercent float64
 	}{
-		"three servers":         {6000, 2000, 0, 146, 60},
-		"a server already lost": {6000, 3000, 0, 146, 40},
-		"every second round":    {6000, 2000, 2, 146, 120},
+		"three servers":         {6000, 2000, 0, 142, 60},
+		"a server already lost": {6000, 3000, 0, 142, 40},
+		"every second round":    {6000, 2000, 2, 142, 120},
 		"few members":           {12, 4, 0, 0, 40},
 	} {
 		c := ledgertest.New(ledgertest.Options{}).Genesis.Configuration.Clone()

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"meridian.example/meridian/internal/crypto/attempt"
 	"meridian.example/meridian/internal/must"
@@ -93,6 +94,24 @@ func (a *Announcement) openContent(content []byte) (block *ledger.Block, buffer 
 	}
 	block.Header, block.Certificate = a.Block.Header, a.Block.Certificate
 	return block, buffer, err
+}
+
+// EncodeContent returns the content of block for a worker that lacks its candidate, and sets the fields of
+// a that open it. All workers get the same result, and the stripes need TLS, because the cipher key is a constant.
+func (a *Announcement) EncodeContent(block *ledger.Block) []byte {
+	// Only an earlier release can have ordered an empty payload.
+	if block.Change != nil || slices.ContainsFunc(block.Entries, func(entry ledger.Entry) bool { return len(entry.Payload) == 0 }) {
+		return must.Get(block.MarshalBinary())
+	}
+	key, content := attempt.CipherKey{1}, make([]byte, len(block.Entries)*attempt.EncryptedPayloadSize)
+	for index, entry := range block.Entries {
+		(*attempt.EncryptedPayload)(content[index*attempt.EncryptedPayloadSize:]).Encrypt(&key, entry.Payload)
+		a.Keys = append(append(a.Keys, key[:]...), entry.PublicKey[:]...)
+	}
+	_, digest, err := DecryptEntries(content, a.Keys)
+	must.Succeed(err)
+	a.IsEncrypted, a.PaddingDigest = true, digest
+	return content
 }
 
 // DecryptEntries applies the Keys of an Announcement to encrypted entries. The caller must

@@ -12,6 +12,7 @@ import (
 
 	"github.com/klauspost/reedsolomon"
 
+	"meridian.example/meridian/internal/crypto/attempt"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/ledger"
@@ -55,11 +56,11 @@ type stripeHeader struct {
 
 const stripeHeaderSize = 22
 
-// Content is a candidate's encrypted entries, or a whole encoded block. It is not safe
+// Content is encrypted entries, or a whole encoded block with a change. It is not safe
 // for concurrent use.
 type Content struct {
 	ID ContentID
-	// IsEncrypted is true for encrypted entries, whose stripes need no encryption in transit.
+	// IsEncrypted is true for the entries of a candidate, whose stripes need no encryption in transit.
 	IsEncrypted bool
 	data        []byte
 	// paddedSize is at least len(data).
@@ -73,9 +74,9 @@ func NewContent(parameters ledger.Parameters, round uint64, data []byte) *Conten
 	return &Content{ID: ContentID(hash[:]), data: data, paddedSize: max(len(data), getPaddedContentSize(parameters)), stripes: map[Stripe][]byte{}}
 }
 
-// getPaddedContentSize returns the size of both forms of a block with the fixed number of attempts.
+// getPaddedContentSize returns the size of the fixed number of encrypted entries.
 func getPaddedContentSize(parameters ledger.Parameters) int {
-	return ledger.MaxBlockSize(parameters.GetAttemptCount())
+	return parameters.GetAttemptCount() * attempt.EncryptedPayloadSize
 }
 
 func getSliceSize(contentSize int, count uint8) int {

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/protocol/delivery"
@@ -69,7 +68,7 @@ func (w *Worker) AddBlock(block *ledger.Block) {
 	if early := w.fanout.takeContent(block); early != nil {
 		next.content, announcement.IsEncrypted, announcement.Keys, announcement.PaddingDigest = early.content, true, early.keys.Keys, early.paddingDigest
 	} else {
-		next.content = newSharedContent(parameters, header.Round, must.Get(block.MarshalBinary()))
+		next.content = newSharedContent(parameters, header.Round, announcement.EncodeContent(block))
 	}
 	announcement.ContentID = next.content.ID
 	next.announcement = announcement.Encode(parameters.GetAttemptCount())
