@@ -24,6 +24,8 @@ type Message struct {
 	Change          *ledger.Change           `cbor:"11,keyasint,omitzero"`
 	// Block is a certified block for a stand-alone worker.
 	Block *ledger.Block `cbor:"12,keyasint,omitzero"`
+	// BlockHeader stands for Block if the sender has sent that block's EncryptedEntries and EntryKeys. It has no EntryIDs.
+	BlockHeader *ledger.Summary `cbor:"26,keyasint,omitzero"`
 	// EncryptedEntries and EntryKeys go from a replica to the workers that it supplies.
 	EncryptedEntries *EncryptedEntries `cbor:"13,keyasint,omitzero"`
 	EntryKeys        *EntryKeys        `cbor:"14,keyasint,omitzero"`

@@ -89,7 +89,7 @@ func (s *Server) applyBlock(block *ledger.Block, tip ledger.Tip) {
 	s.monitor.Advance(tip, witness.NewCertifiedHeader(block))
 	s.recorder.RecordBlock(&block.Header)
 	s.updateReportedState(tip.Height)
-	s.worker.AddBlock(block)
+	hadEntries := s.worker.AddBlock(block)
 	s.checkGap(s.decidedCandidate)
 	s.checkTable(&block.Header)
 	if s.isServing {
@@ -99,7 +99,11 @@ func (s *Server) applyBlock(block *ledger.Block, tip ledger.Tip) {
 		}
 		s.elector.RecordBlock()
 		s.removeDiagnosis(tip.Round)
-		if s.replica != nil {
+		switch {
+		case s.replica == nil:
+		case hadEntries: // The other workers have got the same messages as this server's own.
+			s.send(&protocol.Message{BlockHeader: &ledger.Summary{Header: block.Header, Certificate: block.Certificate}}, s.listAssignedWorkers()...)
+		default:
 			s.send(&protocol.Message{Block: block}, s.listAssignedWorkers()...)
 		}
 	}
@@ -134,6 +138,16 @@ func (s *Server) addBlock(block *ledger.Block) error {
 		s.applyBlock(block, tip)
 	}
 	return err
+}
+
+// addBlockHeader is addBlock for the entries that this worker has. If it has none, or those of another
+// candidate, it gets the block by catch-up.
+func (s *Server) addBlockHeader(summary *ledger.Summary) {
+	if block := s.worker.CompleteBlock(summary); block != nil {
+		if err := s.addBlock(block); err != nil {
+			s.recorder.Logger.Debug("entries do not complete the header", "height", summary.Header.Height, "error", err)
+		}
+	}
 }
 
 // maySkipHistory reports whether the replica has no block, and an archive that can fetch the earlier ones later.

@@ -169,6 +169,8 @@ func (s *simulation) observeMessage(c *socket, body []byte) {
 		s.rounds.checkSessionStep(p, c.remote.group, message.SessionStep)
 	case message.TableRequest != nil:
 		s.countEvent("round/table request")
+	case message.Block != nil:
+		s.countEvent("fan-out/whole block for a worker")
 	case message.Endorsement != nil:
 		s.votes.recordEndorsement(message.Endorsement)
 	case message.Height != nil:

@@ -29,3 +29,20 @@ func TestPartitionAmongWorkersVoidsNoRound(t *testing.T) {
 		return nil
 	})
 }
+
+func TestWorkersGetEachBlockOnce(t *testing.T) {
+	runSizedScenario(t, ledgertest.Options{MemberCount: 4, WorkerCount: 2}, 0, func(s *simulation) []*machine {
+		countCopies := func() int {
+			return s.result.Coverage["fan-out/whole block for a worker"] + s.result.Coverage["catch-up/worker"]
+		}
+		s.runUntil(6 * time.Second)
+		copyCount, height := countCopies(), s.chain.getTip().Height
+		s.runUntil(10*time.Second + 900*time.Millisecond)
+		testutil.RequireEqual(t, "has new blocks", s.chain.getTip().Height >= height+4, true)
+		testutil.RequireEqual(t, "whole blocks sent to workers", countCopies(), copyCount)
+		for _, m := range s.listByRole(RoleWorker) {
+			testutil.RequireEqual(t, "height of "+m.name, m.process.getTip().Height, s.chain.getTip().Height)
+		}
+		return nil
+	})
+}

@@ -124,6 +124,7 @@ func listMessageSamples(chain *ledgertest.Chain) []Sample {
 		newSample("RecoveryReply", protocol.Message{RecoveryReply: &consensus.RecoveryReply{Nonce: [16]byte{10}, IsInitialized: true, Height: 1}}),
 		newSample("Change", protocol.Message{Change: proposal.Change}),
 		newSample("Block", protocol.Message{Block: chain.Blocks[0]}),
+		newSample("BlockHeader", protocol.Message{BlockHeader: &ledger.Summary{Header: chain.Blocks[0].Header, Certificate: chain.Blocks[0].Certificate}}),
 		newSample("EncryptedEntries", protocol.Message{EncryptedEntries: &protocol.EncryptedEntries{Round: Round, Entries: []byte("entries")}}),
 		newSample("EntryKeys", protocol.Message{EntryKeys: &protocol.EntryKeys{Round: Round, Keys: []byte("keys")}}),
 	}

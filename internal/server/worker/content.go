@@ -49,6 +49,18 @@ func (w *Worker) HandleEntryKeys(keys *protocol.EntryKeys) {
 	}
 }
 
+// CompleteBlock returns the unverified block of summary, or nil if the worker lacks the entries or keys of its round.
+func (w *Worker) CompleteBlock(summary *ledger.Summary) *ledger.Block {
+	for _, early := range w.fanout.contents {
+		if early.Round == summary.Header.Round && early.keys != nil {
+			if entries, _, err := delivery.DecryptEntries(early.Entries, early.keys.Keys); err == nil {
+				return &ledger.Block{Header: summary.Header, Certificate: summary.Certificate, Entries: entries}
+			}
+		}
+	}
+	return nil
+}
+
 // sendEarlyContents queues the stripes of the candidates whose release instant has passed.
 func (w *Worker) sendEarlyContents(now time.Time) {
 	for _, early := range w.fanout.contents {

@@ -51,10 +51,10 @@ func (w *Worker) getReleaseTime(round uint64) time.Time {
 }
 
 // AddBlock queues the next certified block for the members. It precedes the call
-// of Configure that the block's change causes.
-func (w *Worker) AddBlock(block *ledger.Block) {
+// of Configure that the block's change causes. It reports whether the worker had the block's entries and keys.
+func (w *Worker) AddBlock(block *ledger.Block) (hadEntries bool) {
 	if w.identity == nil {
-		return
+		return false
 	}
 	header, parameters := &block.Header, w.identity.Configuration.Parameters
 	w.mutex.Lock()
@@ -74,6 +74,7 @@ func (w *Worker) AddBlock(block *ledger.Block) {
 	next.announcement = announcement.Encode(parameters.GetAttemptCount())
 	w.fanout.queue = appendBounded(w.fanout.queue, next)
 	w.releaseFrames(w.options.Clock.Now())
+	return next.content.IsEncrypted
 }
 
 // SkipTo is AddBlock for a server that jumps to the header of a checkpoint. It drops the older
