@@ -182,7 +182,7 @@ func TestMemberSendsDatagramsOnlyInAWindow(t *testing.T) {
 	receiveValue(t, m.bodies)
 	// The server's last report follows all datagrams of the window.
 	startTime := m.host.Now()
-	waitUntil(t, func() bool { return m.host.Now()-startTime > maxReportDelay && m.GetSendState().PendingBytes == 0 })
+	waitUntil(t, func() bool { return m.host.Now()-startTime > secondReportDelay && m.GetSendState().PendingBytes == 0 })
 	count := m.memberDatagramCount.Load()
 	m.Send(node.Frame{Body: make([]byte, 20_000)})
 	m.host.PrepareWindow()

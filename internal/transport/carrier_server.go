@@ -20,9 +20,10 @@ const (
 	// datagramSocketCount sockets share a Listener's port. That multiplies the receive buffer, which
 	// must hold the late parts of all distant members, and bounds the goroutines that a flood can occupy.
 	datagramSocketCount = 4
-	// A report follows a member's datagrams after firstReportDelay. Repetitions follow at reportDelayFactor
-	// times the previous delay, up to maxReportDelay: they show the member what it has sent in vain since.
-	firstReportDelay, reportDelayFactor, maxReportDelay = 30 * time.Millisecond, 4, 500 * time.Millisecond
+	// Reports follow a member's shards after both delays. The second shows what it has sent in vain since.
+	firstReportDelay, secondReportDelay = 60 * time.Millisecond, 400 * time.Millisecond
+	// A member that sends only reports, as it does to a standby, gets one per idleReportInterval.
+	idleReportInterval = 4 * time.Second
 	// timerError is how early a server's burst may leave.
 	timerError = 2 * time.Millisecond
 )
@@ -143,6 +144,8 @@ type serverCarrier struct {
 	socket *portSocket
 	// The next report is due at reportTime, unless that is 0, and the next burst at burstTime.
 	arrivalTime, reportTime, burstTime time.Duration
+	// dataTime is the arrival of the latest shard or probe, and reportedTime the time of the latest report.
+	dataTime, reportedTime time.Duration
 }
 
 func sendSignal(signals chan<- struct{}) {
@@ -171,6 +174,9 @@ func (c *serverCarrier) receiveDatagram(data []byte, source *datagram.Address, s
 		}
 		if c.arrivalTime = max(c.arrivalTime, arrivalTime); isNewest || c.socket == nil {
 			c.route.Destination, c.socket = *source, socket
+		}
+		if len(data) != datagram.ReportSize {
+			c.dataTime = c.arrivalTime
 		}
 		if reportTime := arrivalTime + firstReportDelay; c.reportTime == 0 || c.reportTime > reportTime {
 			c.reportTime = reportTime
@@ -226,10 +232,16 @@ func (c *serverCarrier) sendReport(s *datagram.Session) error {
 	if err := s.ApplyArrivals(max(c.socket.getCutoff(now), c.arrivalTime), timerError); err != nil {
 		return err
 	}
-	delay := max(reportDelayFactor*(now-c.arrivalTime), firstReportDelay)
-	if c.reportTime = c.arrivalTime + min(delay, maxReportDelay); c.reportTime <= now {
-		c.reportTime = 0
+	isIdle := c.reportedTime >= c.dataTime+secondReportDelay
+	switch c.reportTime = 0; {
+	case now < c.dataTime+firstReportDelay/2:
+		c.reportTime = c.dataTime + firstReportDelay
+	case now < c.dataTime+secondReportDelay:
+		c.reportTime = c.dataTime + secondReportDelay
+	case isIdle && now < c.reportedTime+idleReportInterval:
+		return nil
 	}
+	c.reportedTime = now
 	buffer := acquireScratch(datagram.MaxSize)
 	defer releaseScratch(buffer)
 	burst, err := s.AddReport(datagram.Burst{Data: (*buffer)[:0]}, now)

@@ -15,7 +15,7 @@ import (
 //
 //	header = session ID (8) || sequence number (4)
 //	shard  = kind (1) || block ID (4) || block size (4) || parity count (1) || shard index (1) || data
-//	report = kind (1) || cutoff (8) || last word index (4) || 32 x (word (8) || age (4))
+//	report = kind (1) || cutoff (8) || last word index (4) || is fast (1) || 32 x (word (8) || age (4))
 //	probe  = a report of another kind, padded with zeros to the session's datagram size
 const (
 	headerSize, tagSize = 12, 16
@@ -23,7 +23,7 @@ const (
 	shardOverhead       = headerSize + shardPrefixSize + tagSize
 	// wordCount words of wordLength bits show the latest sequence numbers that have arrived.
 	wordCount, wordLength = 32, 64
-	reportBodySize        = 13 + 12*wordCount
+	reportBodySize        = 14 + 12*wordCount
 	// ReportSize is the length of a datagram with a report.
 	ReportSize = headerSize + reportBodySize + tagSize
 	// MinSize is the least datagram size of a session.
@@ -107,6 +107,8 @@ func parseShard(body []byte) (shard, error) {
 type report struct {
 	cutoff        time.Duration
 	lastWordIndex uint32
+	// isFast is true if most recent shards have followed their predecessors at fastLinkRate or faster.
+	isFast bool
 	// words[i%wordCount] covers the sequence numbers from i*wordLength, for the wordCount values of i up to lastWordIndex.
 	words [wordCount]reportWord
 }
@@ -155,6 +157,7 @@ const ageUnit = time.Millisecond
 
 func (r *report) appendBody(buffer []byte, kind byte) []byte {
 	buffer = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(append(buffer, kind), uint64(r.cutoff)), r.lastWordIndex)
+	buffer = must.Get(binary.Append(buffer, binary.BigEndian, r.isFast))
 	for _, word := range r.words {
 		age := uint32(max(r.cutoff-word.arrivalTime, 0) / ageUnit)
 		buffer = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(buffer, word.bits), age)
@@ -168,9 +171,9 @@ func parseReport(body []byte) *report {
 	if size := headerSize + len(body) + tagSize; !isReport && (size < MinSize || size > MaxSize || body[0] != kindProbe) {
 		return nil
 	}
-	r := &report{cutoff: time.Duration(binary.BigEndian.Uint64(body[1:])), lastWordIndex: binary.BigEndian.Uint32(body[9:])}
+	r := &report{cutoff: time.Duration(binary.BigEndian.Uint64(body[1:])), lastWordIndex: binary.BigEndian.Uint32(body[9:]), isFast: body[13] != 0}
 	for index := range r.words {
-		field := body[13+12*index:]
+		field := body[14+12*index:]
 		r.words[index] = reportWord{binary.BigEndian.Uint64(field), r.cutoff - time.Duration(binary.BigEndian.Uint32(field[8:]))*ageUnit}
 	}
 	return r

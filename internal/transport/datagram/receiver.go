@@ -7,8 +7,13 @@ import (
 	"time"
 )
 
-// maxArrivalCount arrivals can wait for their cutoff. They fill more than a receive buffer.
-const maxArrivalCount = 8192
+const (
+	// maxArrivalCount arrivals can wait for their cutoff. They fill more than a receive buffer.
+	maxArrivalCount = 8192
+	// The shards of a burst leave together, so their distances show the rate of the slowest link, whatever
+	// its queue is. A score within maxFastScore of 0 says whether most exceed fastLinkRate, in bytes per second.
+	fastLinkRate, maxFastScore = 4e6, 16
+)
 
 // receiverLimits bound windowSize and readySize. One more block may exceed each.
 type receiverLimits struct{ maxWindowSize, maxReadySize int }
@@ -41,6 +46,8 @@ type receiver struct {
 	arrivals           []arrival
 	// newestReport has left arrivals, and awaits ApplyArrivals.
 	newestReport arrival
+	latestShard  arrival
+	fastScore    int
 }
 
 // Receive stores a shard for TakeBlock, and leaves all other effects to ApplyArrivals. It erases datagram.
@@ -121,8 +128,22 @@ func (s *Session) TakeBlock() *Block {
 	return b
 }
 
+func (r *receiver) measureDistance(a arrival) {
+	if a.sequenceNumber == r.latestShard.sequenceNumber+1 && a.size >= MinSize {
+		if (a.time - r.latestShard.time).Seconds() < float64(a.size)/fastLinkRate {
+			r.fastScore = min(r.fastScore+1, maxFastScore)
+		} else {
+			r.fastScore = max(r.fastScore-1, -maxFastScore)
+		}
+	}
+	r.latestShard, r.reported.isFast = a, r.fastScore > 0
+}
+
 func (s *Session) applyArrival(a arrival) {
 	s.reported.addArrival(a.sequenceNumber, a.time)
+	if a.report == nil {
+		s.measureDistance(a)
+	}
 	isProbe := a.report != nil && a.size > ReportSize
 	if isProbe && s.datagramSize == 0 {
 		s.datagramSize = a.size

@@ -16,8 +16,9 @@ const (
 	maxUnacknowledgedSize = 2 << 20
 	// No shard leaves while maxInFlightCount datagrams await a report, which could not cover more.
 	maxInFlightCount = wordCount * wordLength * 3 / 4
-	// A datagram is lost if it has not arrived reorderMargin after the time that its predecessors suggest.
-	reorderMargin = 50 * time.Millisecond
+	// A datagram is lost if a later one has arrived, and it is overdue by reorderMargin. Without a later one the
+	// path may only have stalled. It is then repaired after stallMargin, and shows no congestion yet.
+	reorderMargin, stallMargin = 30 * time.Millisecond, 250 * time.Millisecond
 	// spareRepairCount more shards than the receiver needs are sent again.
 	spareRepairCount = 2
 	// A block's shards are sent maxSendFactor times on average at most, so false reports cannot draw the full rate.
@@ -58,10 +59,10 @@ type sender struct {
 	// unacknowledgedSize is the data of blocks, and bufferedSize the memory that they do not share.
 	unacknowledgedSize, bufferedSize int
 	inFlight                         []sentDatagram // oldest first
-	// transitTime is the arrival time of the newest reported datagram minus its send time. The clocks differ.
-	transitTime    time.Duration
-	hasTransitTime bool
-	controller     rateController
+	// transitTime is the arrival time of the datagram highestReported minus its send time. The clocks differ.
+	transitTime     time.Duration
+	highestReported uint32
+	controller      rateController
 }
 
 // findSendableBlock returns the oldest block with unsent shards, or nil. It takes a frame from takeFrame if necessary.
@@ -135,24 +136,34 @@ func (d sentDatagram) recordLoss() {
 // applyReport releases the blocks that the peer has, and queues repairs. A datagram has left up
 // to sendTimeError after its sendTime.
 func (s *sender) applyReport(r *report, sendTimeError, now time.Duration) (err error) {
-	sample := pathSample{sendTime: now, sendTimeError: sendTimeError}
+	sample := pathSample{sendTime: now, sendTimeError: sendTimeError, isFast: r.isFast}
 	for _, sent := range s.inFlight {
 		if r.findBits(sent.sequenceNumber) == 1 {
-			s.transitTime, s.hasTransitTime = r.findWord(sent.sequenceNumber).arrivalTime-sent.sendTime, true
+			s.highestReported = max(s.highestReported, sent.sequenceNumber)
+			s.transitTime = r.findWord(sent.sequenceNumber).arrivalTime - sent.sendTime
 			sample.queueDelay = max(sample.queueDelay, s.controller.measureQueueDelay(s.transitTime, now))
 		}
 	}
-	lossTime := r.cutoff - s.transitTime - sendTimeError - reorderMargin
+	dueTime := r.cutoff - s.transitTime - sendTimeError
+	for index, sent := range s.inFlight {
+		if sent.sequenceNumber > s.highestReported && s.highestReported > 0 && sent.sendTime < dueTime-stallMargin {
+			sent.recordLoss()
+			s.inFlight[index].block = nil
+		}
+	}
 	s.inFlight = slices.DeleteFunc(s.inFlight, func(sent sentDatagram) bool {
 		switch hasArrived := r.findBits(sent.sequenceNumber)&1 == 1; {
 		case hasArrived && sent.block != nil:
 			sent.block.acknowledgedCount++
 		case hasArrived:
-		case s.hasTransitTime && sent.sendTime < lossTime:
+		case sent.sequenceNumber < s.highestReported && sent.sendTime < dueTime-reorderMargin:
 			sent.recordLoss()
 			sample.lostCount++
 		default:
 			return false
+		}
+		if sent.block != nil {
+			sample.shardCount++
 		}
 		sample.count, sample.sendTime = sample.count+1, min(sample.sendTime, sent.sendTime)
 		return true

@@ -22,10 +22,10 @@ import (
 const (
 	// BurstInterval is the time whose datagrams leave together, up to MaxBurstSize.
 	BurstInterval = 20 * time.Millisecond
+	// minBurstLength shards show the receiver the rate of the slowest link.
+	minBurstLength = 3
 	// MaxBurstSize and maxBurstLength are what one write with segmentation offload takes.
 	MaxBurstSize, maxBurstLength = 65_000, 64
-	// clientDutyDivisor is the inverse of the share of the time in which a client sends.
-	clientDutyDivisor = 3
 )
 
 var (
@@ -67,9 +67,9 @@ func NewSession(secret Secret, datagramSize int, takeFrame func() (node.Frame, b
 		id: GetSessionID(secret[:]), isClient: isClient, sealer: secret.newCipher(isClient), opener: secret.newCipher(!isClient),
 		datagramSize: datagramSize, takeFrame: takeFrame,
 	}
-	s.controller.rate, s.controller.dutyDivisor, s.limits = initialRate, 1, serverLimits
+	s.controller.rate, s.limits = initialRate, serverLimits
 	if isClient {
-		s.controller.dutyDivisor, s.limits = clientDutyDivisor, clientLimits
+		s.limits = clientLimits
 	}
 	return s
 }
@@ -134,8 +134,8 @@ func (s *Session) FillBurst(buffer []byte, now, interval time.Duration) (burst B
 		return burst, s.nextBurstTime, nil
 	}
 	burst.SegmentSize = b.shardSize + shardOverhead
-	size := min(int(s.controller.rate*BurstInterval.Seconds()), MaxBurstSize-ReportSize)
-	for range min(max(size/burst.SegmentSize, 1), maxBurstLength-1, len(b.unsent)) {
+	size := int(s.controller.rate * BurstInterval.Seconds())
+	for range min(max(size/burst.SegmentSize, minBurstLength), (MaxBurstSize-ReportSize)/burst.SegmentSize, maxBurstLength-1, len(b.unsent)) {
 		index := b.unsent[0]
 		if burst.Data, err = s.appendDatagram(burst.Data, shard{b.geometry, b.id, int(index), b.shards[index]}.appendBody); err != nil {
 			return Burst{}, 0, err

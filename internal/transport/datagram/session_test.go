@@ -66,7 +66,7 @@ func TestFrameLargerThanAllWindowsArrives(t *testing.T) {
 func TestRateAdaptsToASlowLink(t *testing.T) {
 	for _, linkRate := range []float64{1.5e6, 2.5e6, 6e6} {
 		s := newSimulation(t, 1, ethernetSize, 0.005)
-		s.client.linkRate, s.server.linkRate = linkRate/3, linkRate
+		s.client.rate, s.server.rate = linkRate/3, linkRate
 		s.run(90, earlySize, lateSize, contentSize)
 		s.requireDrained()
 		// A repair takes most of a round.
@@ -81,14 +81,14 @@ func TestRateAdaptsToASlowLink(t *testing.T) {
 func TestSenderBacksOffOnAnOverloadedLinkAndRecovers(t *testing.T) {
 	s := newSimulation(t, 1, ethernetSize, 0.005)
 	s.run(10, earlySize, lateSize, contentSize)
-	s.server.linkRate = 0.6 * contentSize
+	s.server.rate = 0.6 * contentSize
 	s.run(8, earlySize, lateSize, contentSize)
 	s.server.sentSize, s.server.droppedSize = 0, 0
 	s.run(15, earlySize, lateSize, contentSize)
 	if dropped := float64(s.server.droppedSize) / float64(s.server.sentSize); dropped > 0.1 || s.server.sentSize < 15*contentSize*3/10 {
 		t.Errorf("the link dropped %.3f of %d bytes", dropped, s.server.sentSize)
 	}
-	s.server.linkRate = 1e9
+	s.server.rate = 1e9
 	s.run(20, earlySize, lateSize, contentSize)
 	if slowCount := s.server.countSlowFrames(len(s.server.sendTimes)-3, 700*time.Millisecond); slowCount > 0 {
 		t.Errorf("%d of the last three frames were slow", slowCount)
@@ -100,7 +100,7 @@ func TestOutputDependsNeitherOnContentNorOnReadTimes(t *testing.T) {
 		var traces [2][]string
 		for variant := range traces {
 			s := newSimulation(t, seed, ethernetSize, 0.03)
-			s.content, s.server.linkRate = rand.NewChaCha8([32]byte{byte(variant)}), 2e6
+			s.content, s.server.rate = rand.NewChaCha8([32]byte{byte(variant)}), 2e6
 			s.canRead = func() bool { return variant == 0 }
 			s.run(8, earlySize, lateSize, contentSize)
 			traces[variant] = s.trace
@@ -211,5 +211,74 @@ func BenchmarkContent(b *testing.B) {
 			s.server.releaseBlock(block)
 		}
 		s.server.blocks = nil
+	}
+}
+
+// A server's link has a queue during every fan-out, stalls at times, and overflows at times. A lower
+// rate of one session changes none of that.
+func TestRateSurvivesABusyServerLink(t *testing.T) {
+	const roundCount, size = 120, 190_000
+	slowCount, sentSize := 0, 0
+	for seed := range countSeeds() {
+		s := newSimulation(t, seed, MaxSize, 0.005)
+		for range roundCount {
+			stall, overflowTime := time.Duration(max(0, s.random.IntN(1000)-800))*time.Millisecond, s.now+time.Duration(s.random.IntN(2000))*time.Millisecond
+			isFanOut := func() bool { return (s.now%time.Second - 500*time.Millisecond).Abs() < 250*time.Millisecond }
+			s.getQueueDelay = func() time.Duration {
+				if isFanOut() {
+					return 40*time.Millisecond + stall
+				}
+				return 0
+			}
+			s.getLoss = func() float64 {
+				if isFanOut() && (s.now-overflowTime).Abs() < 40*time.Millisecond {
+					return 0.5
+				}
+				return 0.005
+			}
+			s.run(1, 23_000, 12_000, size)
+		}
+		s.requireDrained()
+		slowCount, sentSize = slowCount+s.server.countSlowFrames(0, 600*time.Millisecond), sentSize+s.server.sentSize
+	}
+	frameCount := float64(roundCount * countSeeds())
+	slowShare, overhead := float64(slowCount)/frameCount, float64(sentSize)/size/frameCount-1
+	if slowShare > 0.1 || overhead > 0.2 {
+		t.Errorf("%.3f of the frames were slow, and the overhead is %.3f", slowShare, overhead)
+	}
+}
+
+// The sessions of one server share its link, which is fast for each of them.
+func TestSessionsBackOffOnAnOverloadedSharedLink(t *testing.T) {
+	const sessionCount, size = 40, 190_000
+	var simulations []*simulation
+	shared := &link{rate: 1e9}
+	for seed := range uint64(sessionCount) {
+		s := newSimulation(t, seed, MaxSize, 0.005)
+		s.server.link, s.contentOffset = shared, time.Duration(100+20*seed)
+		simulations = append(simulations, s)
+	}
+	runRounds := func(roundCount int) (dropped float64) {
+		shared.sentSize, shared.droppedSize = 0, 0
+		for range 1000 * roundCount {
+			for _, s := range simulations {
+				s.step(23_000, 12_000, size)
+			}
+		}
+		return float64(shared.droppedSize) / float64(shared.sentSize)
+	}
+	runRounds(6)
+	shared.rate = 0.6 * sessionCount * size
+	runRounds(6)
+	dropped := runRounds(12)
+	if dropped > 0.1 || float64(shared.sentSize) < 0.8*12*shared.rate {
+		t.Errorf("the link dropped %.3f of %d bytes", dropped, shared.sentSize)
+	}
+	shared.rate = 1e9
+	runRounds(20)
+	for index, s := range simulations {
+		if s.server.countSlowFrames(len(s.server.sendTimes)-3, 400*time.Millisecond) > 1 {
+			t.Errorf("session %d has not recovered: its delays are %v", index, s.server.delays)
+		}
 	}
 }

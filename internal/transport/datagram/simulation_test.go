@@ -27,19 +27,26 @@ type flight struct {
 	datagram    []byte
 }
 
-// side is a session and the path of its datagrams, whose bottleneck has a queue of 50 ms.
+// link has a queue of 50 ms.
+type link struct {
+	rate                  float64
+	idleTime              time.Duration
+	sentSize, droppedSize int
+}
+
+// side is a session and the path of its datagrams.
 type side struct {
 	*Session
+	*link
 	peer  *side
 	queue []node.Frame
 	// expected has the bytes that the peer has yet to deliver. The lists are by frame.
-	expected                            bytes.Buffer
-	frameEnds                           []int
-	sendTimes, delays                   []time.Duration
-	linkRate                            float64
-	idleTime, arrivalTime               time.Duration
-	flights                             []flight
-	sentSize, droppedSize, receivedSize int
+	expected              bytes.Buffer
+	frameEnds             []int
+	sendTimes, delays     []time.Duration
+	exitTime, arrivalTime time.Duration
+	flights               []flight
+	receivedSize          int
 }
 
 // simulation has a client that sends in two windows a second, and a server that sends at any time.
@@ -51,6 +58,10 @@ type simulation struct {
 	content *rand.ChaCha8
 	now     time.Duration
 	getLoss func() float64
+	// getQueueDelay returns what other flows and stalled machines add to the path. It keeps the order.
+	getQueueDelay func() time.Duration
+	// contentOffset is the millisecond of each second at which the server sends.
+	contentOffset time.Duration
 	// jitter reorders datagrams, and also enables duplicates.
 	jitter time.Duration
 	// canRead says whether the client reads its socket in this millisecond without a need.
@@ -62,8 +73,9 @@ type simulation struct {
 
 func newSimulation(t testing.TB, seed uint64, datagramSize int, loss float64) *simulation {
 	s := &simulation{
-		TB: t, client: &side{linkRate: 1e9}, server: &side{linkRate: 1e9}, random: rand.New(rand.NewPCG(seed, 0)), content: rand.NewChaCha8([32]byte{}),
-		now: time.Second, getLoss: func() float64 { return loss }, canRead: func() bool { return true },
+		TB: t, client: &side{link: &link{rate: 1e9}}, server: &side{link: &link{rate: 1e9}}, random: rand.New(rand.NewPCG(seed, 0)), content: rand.NewChaCha8([32]byte{}),
+		now: time.Second, contentOffset: 300, getLoss: func() float64 { return loss }, canRead: func() bool { return true },
+		getQueueDelay: func() time.Duration { return 0 },
 	}
 	secret := Secret{0: 1, 8: 2, SecretSize - 1: 3}
 	s.client.Session, s.client.peer = NewSession(secret, datagramSize, s.client.takeFrame), s.server
@@ -99,10 +111,11 @@ func (s *simulation) transmit(d *side, burst Burst) {
 			d.droppedSize += len(datagram)
 			continue
 		}
-		d.idleTime = max(d.idleTime, s.now) + time.Duration(float64(len(datagram))/d.linkRate*float64(time.Second))
+		d.idleTime = max(d.idleTime, s.now) + time.Duration(float64(len(datagram))/d.rate*float64(time.Second))
+		d.exitTime = max(d.exitTime, d.idleTime+s.getQueueDelay())
 		for range 1 + int(min(s.jitter, 1)) {
 			if s.random.Float64() >= s.getLoss() {
-				d.flights = append(d.flights, flight{d.idleTime + oneWayDelay + time.Duration(s.random.Float64()*float64(s.jitter)), slices.Clone(datagram)})
+				d.flights = append(d.flights, flight{d.exitTime + oneWayDelay + time.Duration(s.random.Float64()*float64(s.jitter)), slices.Clone(datagram)})
 			}
 		}
 	}
@@ -146,30 +159,35 @@ func (s *simulation) sendBursts(d *side, interval time.Duration, needsReport boo
 // run simulates roundCount seconds with frames of the given sizes. A size of 0 stands for no frame.
 func (s *simulation) run(roundCount, earlySize, lateSize, contentSize int) {
 	for range 1000 * roundCount {
-		offset := s.now % time.Second / time.Millisecond
-		if size := map[time.Duration]int{0: lateSize, 700: earlySize}[offset]; size > 0 && s.client.IsConfirmed() {
-			s.sendFrame(s.client, size)
-		}
-		if offset == 300 && contentSize > 0 && s.server.IsConfirmed() {
-			s.sendFrame(s.server, contentSize)
-		}
-		s.deliver(s.client)
-		isWindowStart := offset%700 == 0
-		if isWindowStart || s.canRead() {
-			s.deliver(s.server)
-		}
-		if isWindowStart {
-			testutil.RequireSuccess(s, s.client.ApplyArrivals(s.now-20*time.Millisecond, BurstInterval))
-		}
-		if offset%700 < 250 && offset%20 == 0 {
-			s.sendBursts(s.client, BurstInterval, isWindowStart)
-		}
-		if silence := (s.now - s.client.arrivalTime) / time.Millisecond; offset%2 == 0 || silence == 30 || silence == 120 || silence == 480 {
-			testutil.RequireSuccess(s, s.server.ApplyArrivals(s.now, 0))
-			s.sendBursts(s.server, 2*time.Millisecond, silence == 30 || silence == 120 || silence == 480)
-		}
-		s.now += time.Millisecond
+		s.step(earlySize, lateSize, contentSize)
 	}
+}
+
+// step simulates one millisecond.
+func (s *simulation) step(earlySize, lateSize, contentSize int) {
+	offset := s.now % time.Second / time.Millisecond
+	if size := [...]int{lateSize, earlySize}[offset/700]; offset%700 == 0 && size > 0 && s.client.IsConfirmed() {
+		s.sendFrame(s.client, size)
+	}
+	if offset == s.contentOffset && contentSize > 0 && s.server.IsConfirmed() {
+		s.sendFrame(s.server, contentSize)
+	}
+	s.deliver(s.client)
+	isWindowStart := offset%700 == 0
+	if isWindowStart || s.canRead() {
+		s.deliver(s.server)
+	}
+	if isWindowStart {
+		testutil.RequireSuccess(s, s.client.ApplyArrivals(s.now-20*time.Millisecond, BurstInterval))
+	}
+	if offset%700 < 250 && offset%20 == 0 {
+		s.sendBursts(s.client, BurstInterval, isWindowStart)
+	}
+	if silence := (s.now - s.client.arrivalTime) / time.Millisecond; offset%2 == 0 || silence == 60 || silence == 300 {
+		testutil.RequireSuccess(s, s.server.ApplyArrivals(s.now, 0))
+		s.sendBursts(s.server, 2*time.Millisecond, silence == 60 || silence == 300)
+	}
+	s.now += time.Millisecond
 }
 
 // requireDrained ends the loss, and requires that everything arrives and is released.
