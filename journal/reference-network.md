@@ -74,3 +74,31 @@ Commit 314391d has datagrams for far members and sums tables in slices, and stil
 
 Does the world load run at its full size, and where does its time go? Sums among 25 workers, 10,000 audit items and replicas without members exist only at that size.
 It needs 90 servers with 4 cores. A members' machine with 8 cores carries 100 processes beside its tunnel and other tenants, so 100 of those.
+
+Commit d5b3ce3a also has the release rule, a fan-out that counts datagram sessions at their rate, and the window rule for rounds. A group has 5 replicas without members and 25 workers. Rounds last 500 ms with K = 320,
+and the load lasts 45 s. Some machines had only AVX2. Other tenants took up to 1.6 cores of a server, and 3.0 of a members' machine.
+
+**The world load runs, and misses its target by far.** There were 118 blocks and one void round, with at least 8,463 participants. No entry was lost, altered, duplicated or misordered, and no height had two hashes.
+
+| Seconds | p50 | p90 | p99 |
+| --- | ---: | ---: | ---: |
+| All members | 1.53 | | **97**; 367 of 8,959 entries were still queued |
+| Without the 13 members' machines that were over 80% busy or stolen | 1.50 | 2.01 | 4.26; near 3.76, far 7.04 |
+| Limit for a far member | 0.73 | | 1.13 |
+
+| Phase, ms | Half | 90% | Last | Computing, sending, stolen, waiting, % | Why the last was last |
+| --- | ---: | ---: | ---: | --- | --- |
+| Collect | 110 | 207 | 306 | 17, 28, 6, 48 | Stolen time in 59 of 89 rounds; one worker in 32 |
+| Audit | 355 | 362 | 362 | 17, 29, 7, 48 | It waited for that worker |
+| Select decoys | 437 | 442 | 442 | 20, 31, 7, 43 | It started late |
+| Combine | 583 | 586 | 586 | 17, 28, 7, 48 | It started late |
+| Order, decrypt, certify | 662 | 675 | 744 | 21, 29, 7, 43 | Stolen time of one replica |
+| Deliver | 1,020 | 1,293 | 38,700 | 18, 30, 6, 46 | Members that had fallen behind |
+
+A worker's process took about 0.9 cores for 760 Mbit/s out and 440 in. A real idle member took 6.6% of a core and 36 MB. Three things stand in the way:
+
+1. **A member that falls behind on a busy machine stays behind.** Eight machines had no processor time left, and their members ended 50 to 130 blocks below the tip. Catching up costs more than following.
+2. **Among 75 workers, one is always slow,** and each phase waits for it. With 27 servers the certificate came at 323 ms.
+3. **A late worker demotes its aggregator.** Aggregators changed 18 times during the load, and members changed their worker 19,704 times.
+
+The benchmark's check failed too, by two faults of its own. It counted members above the last height of its ledger copies as divergent, and reported 33 entries as misreported, probably those whose lagging authors had not yet seen them.
