@@ -42,7 +42,7 @@ Two things argue against the whole allowance.
 
 **The table's margin** is sized for three lists at once, and a list lasts half a minute. Transfers of an hour overlap far more often, so files above 1 MiB get half the allowance: three lists and eight such documents then fit the Compact table.
 My first run on real processes showed what happens beyond the margin. Three documents overflowed a table of K = 16, admission throttled all members, recovered, and overflowed again: 200 KB took 129 to 138 s, at a quarter of the table's capacity.
-Each overflow now halves the documents' share for 600 blocks. That depends on public headers alone, and idle members track it too. OVERFLOW_RESULT
+Each overflow now halves the documents' share for 600 blocks. That depends on public headers alone, and idle members track it too. The same run then took 118 to 120 s, with two overflows in its first 100 blocks: at four writes each, the members' decoys still sufficed for the second. The documents gain little, but the other members get their allowance back.
 
 **A recipient counts the document's entries in each block.** If a document takes every spare write, a missing entry is another record of its author in that round, which is exactly what the ledger hides.
 

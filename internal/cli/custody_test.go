@@ -46,6 +46,16 @@ func TestEvidenceOfAHandoverIncludesItsAcknowledgementAndItsRetraction(parent *t
 	t.expectText(t.standardError.String(), "corrected this record in "+retractionID)
 }
 
+func TestOneTextAcknowledgesSeveralRecords(parent *testing.T) {
+	t := newMemberTest(parent)
+	for _, subject := range []string{"TSTU0000001", "TSTU0000002"} {
+		id := t.submitText("gate out", "--to member-1 --subject "+subject)
+		replyID := t.submitText("Seal intact", "--to member-1 --acknowledges "+id)
+		testutil.RequireEqual(t, "ID of a repetition", t.submitText("Seal intact", "--to member-1 --acknowledges "+id), replyID)
+	}
+	testutil.RequireEqual(t, "submissions", t.runCommand("outbox --count"), "4\n")
+}
+
 func TestInvalidFieldsPostNothing(parent *testing.T) {
 	t := newMemberTest(parent)
 	publicID := t.submitText("notice", "--public")

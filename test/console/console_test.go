@@ -108,6 +108,7 @@ func TestConsole(t *testing.T) {
 		{"catching up", testCatchingUp},
 		{"paused rounds", testPausedRounds},
 		{"hanging node", testHangingNode},
+		{"blocked sender", testBlockedSender},
 		{"stopped processes", testStoppedProcesses},
 	} {
 		t.Run(subtest.name, func(t *testing.T) {

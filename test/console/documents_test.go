@@ -62,3 +62,21 @@ func testDocumentsAndSharing(f *fixture) {
 	f.waitForMatch("#records .status", "about 17 minutes left", strings.HasSuffix)
 	f.expectTrue(`document.querySelector("#records progress").position === 0.25`)
 }
+
+// testBlockedSender must follow the subtests that expect complete lists of member 2.
+func testBlockedSender(f *fixture) {
+	f.saveRecords(3, 2, "unwanted offer")
+	f.openConsole(2)
+	f.openRoute("inbox?counterparty=member-3")
+	f.waitForText("#records pre", "unwanted offer")
+	f.clickElement("#sender-block")
+	f.waitForText("#records-warning", "has blocked member-3")
+	f.waitForText("#records pre", "unwanted offer")
+	f.clickElement("#sender-purge")
+	f.checkLayout("blocked-sender")
+	f.clickElement("#sender-purge-confirm")
+	f.waitForExactText("#record-count", "0 matching records found")
+	f.clickElement("#sender-unblock")
+	f.waitForText("#records-warning", "had blocked member-3")
+	f.waitForExactText("#sender-block, #sender-unblock", "Block member-3")
+}

@@ -259,8 +259,8 @@ func (b *Builder) addPayload(source string, payload, text []byte) (err error) {
 }
 
 // assignKeys sets the idempotency keys of the submissions of input, which start at firstIndex. A key depends
-// on the batch, the recipients, the payload and the number of equal submissions before it, and not on the
-// input's name, line numbers or text encoding. A copy of an earlier input gets that input's keys.
+// on the batch, the recipients, the stated fields, the payload and the number of equal submissions before it, and
+// not on the name of an input that is no file, its line numbers or its text encoding. A copy of an earlier input gets that input's keys.
 func (b *Builder) assignKeys(input Input, firstIndex int) {
 	submissions, batchHash := b.Submissions[firstIndex:], hashBatchID("")
 	for _, submission := range submissions {
@@ -281,8 +281,9 @@ func (b *Builder) assignKeys(input Input, firstIndex int) {
 			submission.IdempotencyKey = b.Submissions[original.firstIndex+index].IdempotencyKey
 		} else {
 			itemHash := computeItemHash(batchHash, b.options.Recipients, submission.Payload)
-			if submission.Kind != "" {
-				itemHash = ledger.ComputeHash("batch/file", itemHash[:], []byte(submission.Kind))
+			// The fields that an event supplies do not count, since an earlier release may have posted it without them.
+			if f := b.options.Fields; f != (client.Fields{}) || submission.Kind != "" {
+				itemHash = ledger.ComputeHash("batch/fields", itemHash[:], []byte(submission.Kind), []byte(f.Subject), []byte(f.HandsTo), f.Acknowledges[:], f.Corrects[:])
 			}
 			submission.IdempotencyKey = computeKey(itemHash, b.occurrenceCounts[itemHash])
 			b.occurrenceCounts[itemHash]++

@@ -96,6 +96,9 @@ func (h documentHandler) submitDocument(r *request) error {
 	if err != nil {
 		return err
 	}
+	if mediaType, _, _ := mime.ParseMediaType(r.Header.Get("Content-Type")); mediaType == "multipart/form-data" {
+		return newError(http.StatusBadRequest, "Content-Type is %s, expected the file's bytes as the body, as from curl --data-binary", mediaType)
+	}
 	content, err := h.openSpool(submission.Kind)
 	if err != nil {
 		return err

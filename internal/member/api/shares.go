@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"meridian.example/meridian/client"
@@ -32,6 +33,14 @@ func (h documentHandler) shareMatches(r *request) error {
 		return newError(http.StatusBadRequest, "a share has no subject, hand-over, acknowledgement or correction; the parameter subject selects its records")
 	} else if name := h.node.GetHealth().Name; slices.Contains(submission.Recipients, name) {
 		return newError(http.StatusBadRequest, "to names this member, %s, which has the records already", name)
+	}
+	for _, name := range submission.Recipients { // A dry run refuses it too.
+		if r.query.Set("to", strings.TrimSpace(name)); err == nil {
+			err = h.checkCounterparty(r, "to")
+		}
+	}
+	if err != nil {
+		return err
 	}
 	search, from, staleOmission, err := recordHandler(h.submissionHandler).parseDisclosureSearch(r)
 	if err != nil {

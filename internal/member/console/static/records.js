@@ -12,6 +12,7 @@ import { countArrivals, countShownMatches, loadPage } from "./record-page.js";
 import { RecordRow, refreshStatuses, renderOmissions } from "./record-row.js";
 import { getRoute, pushRoute } from "./route.js";
 import { convertDates, fillSearchForm, hasCondition, isShownInForm, readFilter } from "./search-form.js";
+import { hideSenderToolbar, initializeSenderToolbar, showSenderToolbar } from "./senders.js";
 import { initializeShareForm, withdrawShare } from "./share.js";
 import { getViewState, updateViewState } from "./view-state.js";
 
@@ -49,6 +50,7 @@ export function initializeRecords() {
     renderDisclosureToolbar();
   });
   initializeShareForm(() => (page?.anchor && isShownInForm(filter) ? { ...getDisclosureQuery(page.anchor.latestCursor), stale: allowsStale() } : undefined));
+  initializeSenderToolbar(() => pushRoute(filter));
   handleClicks("search-clear", () => pushRoute({}));
   handleClicks("records-stale", () => pushRoute({ ...getRoute().parameters, stale: "true" }));
   handleClicks("records-latest", () => pushRoute({ ...filter, stale: allowsStale(), before: "end" }));
@@ -133,6 +135,7 @@ export function openRecords() {
   page = undefined;
   rows = [];
   withdrawShare();
+  hideSenderToolbar();
   nextSearchTime = 0;
   getElement("records-view").dataset.view = view;
   getElement("records-stale").hidden = true;
@@ -194,6 +197,7 @@ async function showPage(fetchPage, signal) {
   const loaded = restored?.records.length ? restored : await loadPage(fetchPage, { after, before, limit: PAGE_LENGTH });
   disclosableCount = await countDisclosableMatches(loaded, signal);
   renderCustody(await fetchCustody(view === "timeline" && loaded.matchCount > 0 ? filter.query : "", convertDates(filter).until, signal), filter.until);
+  await showSenderToolbar(view === "inbox" ? filter.counterparty : undefined, signal);
   page = loaded;
   if (page.records.length > 0) updateViewState({ anchor: page.anchor });
   rows = (view === "timeline" ? page.records : page.records.toReversed()).map((record) => new RecordRow(record, view !== "outbox"));
