@@ -15,6 +15,11 @@ A file of up to 16 MiB had to become one record that uses only spare writes, res
 The API spools the upload to an unnamed file, because a chunk's label depends on the file's digest. It then appends four chunks a transaction, and the record last. That record is the commit:
 chunks without one are never sent, and are cancelled without tombstones. Accepting 16 MiB took 0.47 s, and raised the peak memory of the private process from 27 to 32 MB.
 
+The outbox rewrote its log after every 256 finished submissions, which would have copied a queued 16 MiB every 13 s at the busiest member. A chunk now counts as 48 submissions in that threshold.
+
+On a ledger with rounds of 0.2 s and 32 writes, 16 MiB took 275.9 s after an estimate of 274. The private processes of author and recipient peaked at 38 and 37 MB, from 29.
+Reading the file took 0.22 s, its disclosure 0.51 s, and verifying that 0.22 s in 25 MB (one run each).
+
 A chunk of 48 KiB fills exactly 64 entries, so 0.4% is overhead. A restart seals an incomplete chunk again, which wastes under 64 entries. After `kill -9` of author and recipient in the middle of 200 KB, the file arrived whole.
 
 ## When the record is sent

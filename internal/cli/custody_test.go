@@ -56,6 +56,13 @@ func TestOneTextAcknowledgesSeveralRecords(parent *testing.T) {
 	testutil.RequireEqual(t, "submissions", t.runCommand("outbox --count"), "4\n")
 }
 
+func TestBrokenEventIsPostedWithANotice(parent *testing.T) {
+	t := newMemberTest(parent)
+	t.writeFile("event.json", `{"eventID":"e1","equipmentReference":"TSTU0000001",}`)
+	t.runCommand("submit --to member-1 event.json")
+	t.expectText(t.standardError.String(), "event.json is not valid JSON")
+}
+
 func TestInvalidFieldsPostNothing(parent *testing.T) {
 	t := newMemberTest(parent)
 	publicID := t.submitText("notice", "--public")

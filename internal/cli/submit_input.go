@@ -114,6 +114,9 @@ func (f *submitFlags) readInputs(s *memberSession, paths []string) (*batch.Build
 	for _, omission := range builder.Omissions {
 		s.printNotice("Omitted: %s.", omission)
 	}
+	for _, name := range builder.InvalidJSONNames {
+		s.printNotice("%s is not valid JSON in UTF-8, so no event in it supplies a subject or a correction. --split json names the cause.", name)
+	}
 	for _, description := range builder.Copies {
 		s.printNotice("%s, so they are posted once.", description)
 	}

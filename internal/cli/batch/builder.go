@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -104,6 +105,8 @@ type Builder struct {
 	Omissions []string
 	// Copies describes the inputs that have the records, and so the idempotency keys, of an earlier one.
 	Copies []string
+	// InvalidJSONNames names the inputs that are posted whole and are no JSON, although their extension says so.
+	InvalidJSONNames []string
 	// Files has the manifest of each submission with a kind, by its index.
 	Files    map[int]document.Manifest
 	contents contentTable
@@ -180,6 +183,9 @@ func (b *Builder) addWholeInput(input Input) error {
 		if err != nil {
 			return fmt.Errorf("read the field %q of a file without --split: %w", field, err)
 		}
+	}
+	if extension := strings.ToLower(filepath.Ext(input.Name)); text == nil && !b.options.IsPublic && (extension == ".json" || extension == ".jsonld") {
+		b.InvalidJSONNames = append(b.InvalidJSONNames, input.Name)
 	}
 	return b.addPayload(input.Name, payload, text)
 }

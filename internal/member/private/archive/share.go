@@ -50,7 +50,7 @@ type shareImport struct {
 // importShare archives the records of a share with a complete content, up to the first that is not proved. The share
 // itself is listed only if there is such a record, and then follows the others.
 func (t *Transaction) importShare(share *storedRecord, from sender, to *delivery) error {
-	genesis, err := t.trustOwnChain(share.MessageOffset)
+	checkpoint, err := t.readCheckpoint(share.MessageOffset)
 	if err != nil {
 		return err
 	}
@@ -59,13 +59,16 @@ func (t *Transaction) importShare(share *storedRecord, from sender, to *delivery
 	if err != nil {
 		return err
 	}
-	err = disclosure.VerifyShare(genesis, content, i.addClaim)
+	genesis, err := t.base.archive.options.Genesis.WithTrustedCheckpoint(checkpoint)
+	if err == nil {
+		err = disclosure.VerifyShare(genesis, content, i.addClaim)
+	}
 	share.Cursor, share.Details.IsIncomplete, share.Details.IsUnlisted = to.takeCursor(), err != nil, err == nil
 	return i.storageErr
 }
 
-// trustOwnChain returns the genesis with the transitions up to an entry of a message, which a share omits.
-func (t *Transaction) trustOwnChain(messageOffset int64) (*ledger.Genesis, error) {
+// readCheckpoint returns the checkpoint of a message's first entry. It has the transitions that a share omits.
+func (t *Transaction) readCheckpoint(messageOffset int64) (*ledger.Checkpoint, error) {
 	message, err := t.base.log.readMessage(messageOffset)
 	if err != nil {
 		return nil, err
@@ -78,10 +81,8 @@ func (t *Transaction) trustOwnChain(messageOffset int64) (*ledger.Genesis, error
 	if err != nil {
 		return nil, err
 	}
-	options := &t.base.archive.options
-	return options.Genesis.WithTrustedCheckpoint(&ledger.Checkpoint{
-		Transitions: options.Ledger.GetTransitions(header.Header.Height), Header: header.Header, Certificate: header.Certificate,
-	})
+	transitions := t.base.archive.options.Ledger.GetTransitions(header.Header.Height)
+	return &ledger.Checkpoint{Transitions: transitions, Header: header.Header, Certificate: header.Certificate}, nil
 }
 
 func (i *shareImport) noteFailure(err error) error {

@@ -180,3 +180,21 @@ func TestShareWithAForgeryIsListedAndAddsOnlyProvedRecords(t *testing.T) {
 		previousCount = len(records)
 	}
 }
+
+func TestShareVerifiesAcrossKeyChangesAndEarlierFormats(t *testing.T) {
+	l := newTestLedger(t)
+	l.Version2Height = 3
+	l.SaveMessage(2, 3, []byte("old single"))
+	l.SaveMessage(2, 3, []byte("old packed 0"), []byte("old packed 1"))
+	l.RotateKeys(2, 1)
+	l.RotateKeys(0, 1, l.SealPack(2, []int{3}, seal.Order{}, l.NewRecords([]byte("in a block with a change"))...).Entries...)
+	l.saveEach(2, 3, l.NewRecords([]byte("after both changes"))...)
+	sharer := l.ScanReceived(t, 3, memfs.New(2)).Reader
+	share := l.newTransfer(3, document.KindShare, discloseAll(t, sharer, archive.Query{}))
+	l.saveEach(3, ownIndex, share[:len(share)-1]...)
+	l.RotateKeys(2, 2, l.SealPack(3, []int{ownIndex}, seal.Order{}, share[len(share)-1]).Entries...)
+	expectedIDs, _ := verifyAll(t, l, sharer)
+	if ids, _ := verifyAll(t, l, l.openInbox(memfs.New(1)).Reader); len(ids) != 5 || !slices.Equal(ids, expectedIDs) {
+		t.Errorf("the recipient discloses %v, expected the 5 records %v", ids, expectedIDs)
+	}
+}

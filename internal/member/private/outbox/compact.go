@@ -17,6 +17,8 @@ const (
 	// The work per submission is therefore constant on average.
 	minFinishedCount = 256
 	minGarbageSize   = 1 << 20
+	// chunkWeight is the number of further submissions of 1 KB that cost as much to copy as a queued chunk.
+	chunkWeight = 47
 
 	// snapshotTransactionSize bounds the bytes that a replay of a snapshot buffers.
 	snapshotTransactionSize = 256 << 10
@@ -28,7 +30,7 @@ func (o *Outbox) hasExcessGarbage() bool { return o.garbageSize >= max(minGarbag
 
 func (o *Outbox) compactIfDue() error {
 	o.mutex.Lock()
-	isDue := o.needsRewrite || o.live.finishedCount-o.deferredCount >= max(minFinishedCount, o.live.queuedCount/2) || o.hasExcessGarbage()
+	isDue := o.needsRewrite || o.live.finishedCount-o.deferredCount >= max(minFinishedCount, (o.live.queuedCount+o.live.chunkCount*chunkWeight)/2) || o.hasExcessGarbage()
 	o.mutex.Unlock()
 	if !isDue {
 		return nil

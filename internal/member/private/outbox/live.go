@@ -37,6 +37,8 @@ type liveSet struct {
 	// queuedCount counts the pending submissions, batchCount those of batches, and tombstoneCount the
 	// other pending requests.
 	queuedCount, batchCount, tombstoneCount, finishedCount int
+	// chunkCount is the part of batchCount that belongs to the contents of documents.
+	chunkCount int
 }
 
 // storeRequest adds a request, or replaces the one with its number. It returns the number of bytes that
@@ -81,6 +83,8 @@ func (s *liveSet) countRequest(r *liveRequest, sign int) {
 		s.finishedCount += sign
 	case !r.kind.IsSubmission():
 		s.tombstoneCount += sign
+	case r.isChunk:
+		s.queuedCount, s.batchCount, s.chunkCount = s.queuedCount+sign, s.batchCount+sign, s.chunkCount+sign
 	case r.isBatch:
 		s.queuedCount, s.batchCount = s.queuedCount+sign, s.batchCount+sign
 	default:

@@ -197,3 +197,43 @@ func TestOverflowsHalveTheWritesOfDocumentsUntilTheyEnd(t *testing.T) {
 		}
 	}
 }
+
+// Each document ends as saved and whole, or as cancelled and absent, whatever happens meanwhile.
+func TestDocumentsUnderRandomFaults(t *testing.T) {
+	t.Parallel()
+	seedCount := uint64(12)
+	if testing.Short() {
+		seedCount = 2
+	}
+	for seed := range seedCount {
+		h, random := newArchiveHarness(t), rand.New(rand.NewPCG(seed, 1))
+		var ids []ledger.Hash
+		var backup *memfs.FS
+		for step := range 60 {
+			switch choice := random.IntN(30); {
+			case step%20 == 0:
+				ids, backup = append(ids, h.submitDocument(newDocument(fmt.Sprint(seed, step), 1+random.IntN(2*document.ChunkSize))).ID), h.backUpOutbox()
+			case choice == 0:
+				h.disk.(*memfs.FS).LosePower()
+				h.restartMember(h.disk)
+			case choice == 1:
+				h.restartMember(backup.Clone())
+			case choice == 2:
+				_, _ = h.writer.Cancel(ids[random.IntN(len(ids))]) // Its status has the outcome.
+			case choice < 6:
+				h.sendRound() // It is void.
+			default:
+				h.certifyRound(slices.DeleteFunc(h.sendRound(), func(ledger.Entry) bool { return random.IntN(20) == 0 })...)
+			}
+		}
+		h.runRounds(3)
+		h.drainQueue()
+		received := h.readInbox(newKeyring(h.chain.Members[1]))
+		for _, id := range ids {
+			state, index := must.Get(h.writer.GetStatus(id)).State, slices.IndexFunc(received, func(r archive.SavedRecord) bool { return r.ID == id })
+			if isWhole := index >= 0 && !received[index].IsIncomplete; (state != StateSaved || !isWhole) && (state != StateCancelled || index >= 0) {
+				t.Errorf("seed %d: document %s is %s, has index %d in the inbox, and isWhole is %t", seed, id, state, index, isWhole)
+			}
+		}
+	}
+}
