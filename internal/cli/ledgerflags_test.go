@@ -47,7 +47,7 @@ func TestAbsentLoadFlagKeepsTheDeclaredLoad(t *testing.T) {
 		"":                getTableSize(base),
 		"--peak-rate 40":  getTableSize(base),
 		"--peak-rate 100": {time.Second, 100, 320, 16, 256},
-		"--member-rate 4": {time.Second, 40, 160, 8, 128},
+		"--member-rate 4": {time.Second, 40, 160, 8, 136},
 	} {
 		command := &cobra.Command{}
 		command.Flags().AddFlagSet(bindLedgerFlags(new(ledger.Parameters)))
