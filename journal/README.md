@@ -70,6 +70,7 @@ and later pages can replace it. [docs/](../docs) describes the product. All revi
 - [Sending without waiting: plaintext queue, packs in memory, and runs](runs.md)
 - [Unordered and packed single records](single-records.md)
 - [Repeats and cancellations when the outbox may be old](restored-outbox.md)
+- [A member on several machines](replicated-member.md)
 - [The archive and its search](archive.md)
 - [Subjects, links and custody](linked-records.md)
 - [Documents](documents.md)
