@@ -104,7 +104,7 @@ func (r *localRun) startCluster(ctx context.Context, setup *Setup) (err error) {
 	if err := errors.Join(c.WriteManifest(), c.WaitUntilReady(ctx)); err != nil {
 		return err
 	}
-	fmt.Fprintf(r.options.Progress, "All members are writable after %.1fs\n", time.Since(launchTime).Seconds())
+	fmt.Fprintf(r.options.Progress, "The members are ready after %.1fs\n", time.Since(launchTime).Seconds())
 	return nil
 }
 

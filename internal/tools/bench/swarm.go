@@ -38,7 +38,7 @@ func runSwarm(ctx context.Context, setup *Setup, options MemberOptions) (_ *resu
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, r.swarm.Close()) }()
-	startTime, err := options.getStartTime(ctx, r.swarm.WaitUntilReady)
+	startTime, err := options.getStartTime(ctx, r.waitUntilReady)
 	if err != nil {
 		return nil, err
 	}

@@ -126,9 +126,16 @@ func (s *Swarm) forEachMember(action func(offset int) error) error {
 	return tasks.Wait()
 }
 
-// WaitUntilReady waits until every member has verified a block and is writable,
-// then creates the file of GetReadyPath.
+// WaitUntilReady is WaitUntilWritable, and then creates the file of GetReadyPath.
 func (s *Swarm) WaitUntilReady(ctx context.Context) error {
+	if err := s.WaitUntilWritable(ctx); err != nil {
+		return err
+	}
+	return os.WriteFile(GetReadyPath(s.directory), nil, 0o600)
+}
+
+// WaitUntilWritable waits until every member has verified a block and is writable.
+func (s *Swarm) WaitUntilWritable(ctx context.Context) error {
 	pending := slices.Clone(s.Members)
 	err := WaitUntil(ctx, func() bool {
 		pending = slices.DeleteFunc(pending, func(member *daemon.Member) bool {
@@ -139,7 +146,7 @@ func (s *Swarm) WaitUntilReady(ctx context.Context) error {
 	if err := errors.Join(err, s.GetFailure()); err != nil {
 		return fmt.Errorf("%d members are not writable: %w", len(pending), err)
 	}
-	return os.WriteFile(GetReadyPath(s.directory), nil, 0o600)
+	return nil
 }
 
 // GetFailure returns the error of the first member that has failed, if any.
