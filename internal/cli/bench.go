@@ -154,14 +154,20 @@ func addBenchOutputFlags(command *cobra.Command) *benchOutputFlags {
 	f := &benchOutputFlags{}
 	command.Flags().BoolVar(&f.isJSON, "json", false, "print the report as one line of JSON")
 	command.Flags().StringVar(&f.latencyFile, "latency-file", "", "write the latency of every entry to this CSV file")
-	command.Flags().Func("member-range", "also report on the members with the roster indices `FIRST-LAST`; may be repeated", func(text string) error {
-		firstText, lastText, _ := strings.Cut(text, "-")
+	command.Flags().Func("member-range", "also report on the members with the roster indices `FIRST-LAST[@ROUND_TRIP]`; may be repeated", func(text string) error {
+		indices, roundTripText, hasRoundTrip := strings.Cut(text, "@")
+		roundTrip, err := time.ParseDuration(roundTripText)
+		if hasRoundTrip && (err != nil || roundTrip < 0) {
+			return errors.New("expected a round trip after @, such as 4000-5999@250ms")
+		}
+		firstText, lastText, _ := strings.Cut(indices, "-")
 		first, firstErr := strconv.ParseUint(firstText, 10, 30)
 		last, lastErr := strconv.ParseUint(lastText, 10, 30)
 		if firstErr != nil || lastErr != nil || first > last {
 			return errors.New("expected FIRST-LAST in ascending order, such as 4000-5999")
 		}
 		f.memberRanges = append(f.memberRanges, devnet.MemberRange{First: int(first), Count: int(last - first + 1)})
+		f.distances.RangeRoundTrips = append(f.distances.RangeRoundTrips, roundTrip)
 		return nil
 	})
 	return f

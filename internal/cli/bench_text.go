@@ -39,8 +39,8 @@ Traffic  %d bytes up and %d bytes down per member and round, %d changes of worke
 		text = fmt.Appendf(text, "List     %d of %d saved after %.0f ms, and delivered after %.0f ms\n", list.Saved, list.Size, list.SavedDuration, list.DeliveredDuration)
 	}
 	for _, part := range r.MemberRanges {
-		text = fmt.Appendf(text, "Members  %d-%d: %d saved, p50 %.0f ms, p99 %.0f ms, max %.0f ms\n",
-			part.First, part.Last, part.Saved, part.LatencyP50, part.LatencyP99, part.LatencyMax)
+		text = fmt.Appendf(text, "Members  %d-%d: %d saved, p50 %.0f ms, p99 %.0f ms, max %.0f ms; limit %.0f and %.0f ms\n",
+			part.First, part.Last, part.Saved, part.LatencyP50, part.LatencyP99, part.LatencyMax, part.LimitP50, part.LimitP99)
 	}
 	if r.Breakdown != nil {
 		text = append(text, formatBenchBreakdown(r.Breakdown)...)

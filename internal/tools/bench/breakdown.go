@@ -13,7 +13,11 @@ import (
 )
 
 // Distances are the round trips that the limit assumes.
-type Distances struct{ MemberRoundTrip, ServerRoundTrip time.Duration }
+type Distances struct {
+	MemberRoundTrip, ServerRoundTrip time.Duration
+	// RangeRoundTrips[i], unless 0, replaces MemberRoundTrip for Report.MemberRanges[i].
+	RangeRoundTrips []time.Duration
+}
 
 // Breakdown shows where the time of a run went.
 type Breakdown struct {
@@ -69,11 +73,19 @@ func (r *Report) AddBreakdown(distances Distances) {
 		b.Count = len(records)
 		return b
 	}
-	r.Breakdown = &Breakdown{phases, summarizeEntries(45, 55), summarizeEntries(99, 100), timeline.ComputeLimit(timeline.Demand{
-		Parameters: configuration.Parameters, MemberCount: r.Members,
-		LateBytes: ledger.GroupCount * submission.GetLateSize(configuration.Parameters), DownloadBytes: int(r.DownloadBytes),
-		MemberRoundTrip: distances.MemberRoundTrip, ServerRoundTrip: distances.ServerRoundTrip,
-	}, run.Servers, run.MemberTraces)}
+	computeLimit := func(memberRoundTrip time.Duration) *timeline.Limit {
+		return timeline.ComputeLimit(timeline.Demand{
+			Parameters: configuration.Parameters, MemberCount: r.Members,
+			LateBytes: ledger.GroupCount * submission.GetLateSize(configuration.Parameters), DownloadBytes: int(r.DownloadBytes),
+			MemberRoundTrip: memberRoundTrip, ServerRoundTrip: distances.ServerRoundTrip,
+		}, run.Servers, run.MemberTraces)
+	}
+	r.Breakdown = &Breakdown{phases, summarizeEntries(45, 55), summarizeEntries(99, 100), computeLimit(distances.MemberRoundTrip)}
+	for index, roundTrip := range distances.RangeRoundTrips {
+		if limit := computeLimit(cmp.Or(roundTrip, distances.MemberRoundTrip)); limit != nil {
+			r.MemberRanges[index].LimitP50, r.MemberRanges[index].LimitP99 = limit.P50, limit.P99
+		}
+	}
 }
 
 // collectTraces selects the rounds that start during the load.

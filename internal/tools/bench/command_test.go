@@ -101,7 +101,7 @@ func TestRunFromSeparateCommands(t *testing.T) {
 	w.requireSuccess(first.Start())
 	w.requireSuccess(w.newCommand(members + " --first 3 --count 2 --members-per-process 1").Run())
 	w.requireSuccess(first.Wait())
-	if report := w.requireCorrectRun("report --layout layout --member-range 0-4 results"); report.Delivered == 0 || report.List.Saved != 20 || report.DeliveryP99 == 0 || report.MemberRanges[0].Saved != report.Saved {
+	if report := w.requireCorrectRun("report --layout layout --member-range 0-4@250ms results"); report.MemberRanges[0].LimitP99 < report.Breakdown.Limit.P99+249 || report.Delivered == 0 || report.List.Saved != 20 || report.DeliveryP99 == 0 || report.MemberRanges[0].Saved != report.Saved {
 		t.Errorf("report is %+v, expected delivered records and a member range with all entries", report)
 	}
 

@@ -16,6 +16,9 @@ type RangeReport struct {
 	LatencyP99    float64 `json:"latency_p99_ms"`
 	LatencyMax    float64 `json:"latency_max_ms"`
 	WorkerChanges int     `json:"worker_changes"`
+	// LimitP50 and LimitP99 are set by AddBreakdown.
+	LimitP50 float64 `json:"limit_p50_ms,omitempty"`
+	LimitP99 float64 `json:"limit_p99_ms,omitempty"`
 	// MaxBlockGap is 0 unless a member of the range has a full ledger copy.
 	MaxBlockGap float64 `json:"max_block_gap_ms,omitempty"`
 }

@@ -3,6 +3,7 @@ package timeline
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -92,8 +93,25 @@ func ComputeLimit(demand Demand, servers, members []*Trace) *Limit {
 	l.addFixedTerm("distance", (demand.MemberRoundTrip + serverMessageCount*demand.ServerRoundTrip/2).Seconds(),
 		fmt.Sprintf("a member's round trip of %s, and %d messages of %s between servers", demand.MemberRoundTrip, serverMessageCount, demand.ServerRoundTrip/2))
 	l.addFixedTerm("disk", (syncCount * best.SyncDuration).Seconds(), fmt.Sprintf("%d syncs of %s", syncCount, best.SyncDuration.Round(time.Microsecond)))
-	l.addUniformTerm("deliver", downloadBytes/rate, fmt.Sprintf("%.0f MB over %s", downloadBytes/1e6, carrier))
-	l.addUniformTerm("verify", downloadBytes/best.HashRate/float64(min(memberCores, demand.MemberCount)),
+	deliverSeconds, verifySeconds := downloadBytes/rate, downloadBytes/best.HashRate/float64(min(memberCores, demand.MemberCount))
+	l.addUniformTerm("deliver", deliverSeconds, fmt.Sprintf("%.0f MB over %s", downloadBytes/1e6, carrier))
+	l.addUniformTerm("verify", verifySeconds,
 		fmt.Sprintf("%.0f MB hashed by %d cores at %.1f GB/s", downloadBytes/1e6, min(memberCores, demand.MemberCount), best.HashRate/1e9))
+	// The member that sends its late part first can get its block first.
+	roundSeconds, totalSeconds := demand.Parameters.RoundDuration.Seconds(), deliverSeconds+verifySeconds
+	spreadSeconds := max(0, totalSeconds-lateBytes/rate)
+	l.addTerm(LimitTerm{
+		"overlap", 500 * (spreadSeconds - totalSeconds), 1000*computeP99OfSum(roundSeconds, spreadSeconds) - 990*(roundSeconds+totalSeconds),
+		"members that collect first deliver first, and few entries wait long both for their round and for the block",
+	})
 	return l
+}
+
+// computeP99OfSum returns the 99th percentile of the sum of two independent variables, which are uniform from 0 to a and to b.
+func computeP99OfSum(a, b float64) float64 {
+	const tail = 0.01
+	if a, b = max(a, b), min(a, b); b < 2*tail*a {
+		return (1-tail)*a + b/2
+	}
+	return a + b - math.Sqrt(2*tail*a*b)
 }

@@ -66,12 +66,14 @@ func TestLimitUsesLinksOrLoopback(t *testing.T) {
 	demand := Demand{Parameters: ledger.DefaultParameters(), MemberCount: 1000, LateBytes: 10_000, DownloadBytes: 100_000}
 	server := &Trace{Hardware: Hardware{Host: "a", CoreCount: 2, HashRate: 1e9, LoopbackRate: 5e9, SyncDuration: time.Millisecond}}
 	servers, members := []*Trace{server, server}, []*Trace{server}
-	// A round, 20 ms of send window, 3 ms of syncs, 10 ms of delivery and 50 ms of hashing.
+	// A round, 20 ms of send window, 3 ms of syncs, 10 ms of delivery and 50 ms of hashing, of which 1 ms overlaps the late parts.
 	limit := ComputeLimit(demand, servers, members)
-	testutil.RequireEqual(t, "limit on loopback", [2]float64{limit.P50, limit.P99}, [2]float64{553, 1072.4})
+	testutil.RequireEqual(t, "limit on loopback", [2]float64{limit.P50, limit.P99}, [2]float64{552.5, 1047.6})
 	// The late parts now take 40 ms, the distances 43 ms and the delivery 400 ms.
 	server.Hardware.LinkRate, demand.MemberRoundTrip, demand.ServerRoundTrip = 125e6, 30*time.Millisecond, 2*time.Millisecond
-	testutil.RequireEqual(t, "p50 on links", ComputeLimit(demand, servers, members).P50, 811)
+	limit = ComputeLimit(demand, servers, members)
+	// 1% of the sums of U(0, 1000) and U(0, 410) exceed 1,410 - sqrt(8,200).
+	testutil.RequireEqual(t, "limit on links", [2]float64{limit.P50, limit.P99}, [2]float64{791, 86 + 1319.4})
 	testutil.RequireEqual(t, "limit without measured hardware", ComputeLimit(demand, []*Trace{{}}, nil), nil)
 }
 
