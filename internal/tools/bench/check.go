@@ -14,8 +14,11 @@ import (
 type Violations struct {
 	// Lost entries were accepted by their author's node, and are neither in the ledger nor pending.
 	Lost int `json:"lost"`
-	// Queued entries were still pending when the run ended. They are missing answers, not wrong ones.
+	// Queued entries were still pending when the run ended, at a node that lacked any block with them.
+	// They are missing answers, not wrong ones.
 	Queued int `json:"queued"`
+	// Unchecked counts the members' tips and the saved entries above the longest ledger copy.
+	Unchecked int `json:"unchecked"`
 	// Duplicated counts the copies of scheduled payloads beyond the first.
 	Duplicated int `json:"duplicated"`
 	// Misordered entries precede an earlier entry of the same author and ordering key, in the ledger or in an inbox.
@@ -27,7 +30,7 @@ type Violations struct {
 	Misreported int `json:"misreported"`
 	// Unsubmitted entries were scheduled but have no answer in any result.
 	Unsubmitted int `json:"unsubmitted"`
-	// DivergentTips counts members and ledger copies that are not on the longest copy.
+	// DivergentTips counts members and ledger copies that are not on the longest copy, or above it differ from another member.
 	DivergentTips int `json:"divergent_tips"`
 	// LaggingMembers did not reach the final block. MissingMembers have no result.
 	LaggingMembers int `json:"lagging_members"`
@@ -63,6 +66,10 @@ func (v Violations) Err() error {
 	}
 	if v == (Violations{Queued: v.Queued}) {
 		return fmt.Errorf("no answer is wrong, but %d entries were still queued when drain-timeout expired", v.Queued)
+	}
+	if v == (Violations{Queued: v.Queued, Unchecked: v.Unchecked, LaggingMembers: v.LaggingMembers}) {
+		return fmt.Errorf("no checked answer is wrong, but %d entries were still queued, %d members lagged, and %d answers are above the longest ledger copy",
+			v.Queued, v.LaggingMembers, v.Unchecked)
 	}
 	return fmt.Errorf("the check against the ledger failed: %+v", v)
 }
@@ -101,6 +108,14 @@ func (r *result) getLongestLedger() ledgerCopy {
 	return slices.MaxFunc(r.Ledgers, func(a, b ledgerCopy) int { return len(a.Blocks) - len(b.Blocks) })
 }
 
+func (r *result) getMemberHeights() map[int]uint64 {
+	heights := make(map[int]uint64)
+	for _, member := range r.Members {
+		heights[member.Index] = member.Height
+	}
+	return heights
+}
+
 // checkRun compares the schedule and the nodes' answers with the ledger. Payloads,
 // authors and order come from the schedule, never from a node.
 func checkRun(w *workload, r *result, roster []ledger.Member) (verdict Verdict, deliveries []delivery) {
@@ -124,7 +139,7 @@ func (v *Verdict) checkEntries(w *workload, r *result) {
 		position    position
 		savedOffset time.Duration
 	}
-	predecessors := make(map[sequence]predecessor)
+	predecessors, memberHeights := make(map[sequence]predecessor), r.getMemberHeights()
 	for _, record := range r.Submissions {
 		if w.isSealed(record.Index) {
 			continue
@@ -138,8 +153,13 @@ func (v *Verdict) checkEntries(w *workload, r *result) {
 			continue
 		}
 		v.Submitted++
-		if record.isQueued() && (!savedIDs[record.ID] && !isFound || found.id == record.ID && found.Height > chain.FinalHeight) {
+		entry := w.arrivals[record.Index]
+		if record.isQueued() && (!savedIDs[record.ID] && !isFound || found.id == record.ID && found.Height > min(chain.FinalHeight, memberHeights[entry.author])) {
 			v.Queued++
+			continue
+		}
+		if !isFound && !savedIDs[record.ID] && isAboveChain(record, chain, memberHeights[entry.author]) {
+			v.Unchecked++
 			continue
 		}
 		if !isFound && !savedIDs[record.ID] {
@@ -154,7 +174,6 @@ func (v *Verdict) checkEntries(w *workload, r *result) {
 		if found.position != record.Position {
 			v.Misreported++
 		}
-		entry := w.arrivals[record.Index]
 		key := sequence{entry.author, entry.orderingKey}
 		if entry.offset < predecessors[key].savedOffset {
 			v.OverlappingOrderedEntries++
@@ -165,6 +184,11 @@ func (v *Verdict) checkEntries(w *workload, r *result) {
 			predecessors[key] = predecessor{found.position, record.SavedOffset}
 		}
 	}
+}
+
+// isAboveChain reports whether record is in a block that its author has, and chain lacks.
+func isAboveChain(record entryOutcome, chain ledgerCopy, authorHeight uint64) bool {
+	return uint64(len(chain.Blocks)) < record.Position.Height && record.Position.Height <= authorHeight
 }
 
 // findOccurrences returns the first occurrence of each scheduled payload by
@@ -199,9 +223,15 @@ func (v *Verdict) checkTips(w *workload, r *result) {
 			v.DivergentTips++
 		}
 	}
+	laterHashes := make(map[uint64]ledger.Hash)
 	for _, member := range r.Members {
-		if !isOnChain(member.Height, member.Hash) {
+		switch other, isKnown := laterHashes[member.Height]; {
+		case isOnChain(member.Height, member.Hash):
+		case member.Height <= uint64(len(chain.Blocks)) || isKnown && other != member.Hash:
 			v.DivergentTips++
+		default:
+			laterHashes[member.Height] = member.Hash
+			v.Unchecked++
 		}
 		if member.Height < max(chain.FinalHeight, 1) {
 			v.LaggingMembers++

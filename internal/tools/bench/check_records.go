@@ -15,6 +15,8 @@ type recordCheck struct {
 	roster    []ledger.Member
 	chain     ledgerCopy
 	positions map[ledger.Hash][]position
+	// memberHeights has the tip of each member.
+	memberHeights map[int]uint64
 	// accepted maps the hash of a body to its record, and expected a real member to its
 	// records in submission order.
 	accepted map[ledger.Hash]entryOutcome
@@ -37,7 +39,7 @@ func (c *recordCheck) getSequence(index int) recordSequence {
 func (v *Verdict) checkRecords(w *workload, r *result, roster []ledger.Member) []delivery {
 	c := &recordCheck{
 		Verdict: v, workload: w, roster: roster, chain: r.getLongestLedger(), positions: make(map[ledger.Hash][]position),
-		accepted: make(map[ledger.Hash]entryOutcome), expected: make(map[int][]entryOutcome),
+		memberHeights: r.getMemberHeights(), accepted: make(map[ledger.Hash]entryOutcome), expected: make(map[int][]entryOutcome),
 	}
 	for blockIndex, block := range c.chain.Blocks {
 		for entryIndex, entry := range block.Entries {
@@ -78,6 +80,10 @@ func (c *recordCheck) isInLedger(p position) bool {
 func (c *recordCheck) checkRecordEntries(record entryOutcome) {
 	if record.isQueued() {
 		c.Queued++
+		return
+	}
+	if isAboveChain(record, c.chain, c.memberHeights[c.workload.arrivals[record.Index].author]) {
+		c.Unchecked++
 		return
 	}
 	if !record.isSaved() || slices.ContainsFunc(record.EntryIDs, func(id ledger.Hash) bool { return c.positions[id] == nil }) {

@@ -84,7 +84,20 @@ func TestCheckerDetectsEachViolation(t *testing.T) {
 		"never confirmed": {func(r *result, _ []blockRecord) { r.Submissions[1].Position = position{} }, Violations{Misreported: 1}},
 		"not submitted":   {func(r *result, _ []blockRecord) { r.Submissions = r.Submissions[1:] }, Violations{Unsubmitted: 1}},
 		"forked member":   {func(r *result, _ []blockRecord) { r.Members[1].Hash[9] ^= 1 }, Violations{DivergentTips: 1}},
-		"tip above chain": {func(r *result, _ []blockRecord) { r.Members[1].Height++ }, Violations{DivergentTips: 1}},
+		"tip above chain": {func(r *result, _ []blockRecord) { r.Members[1].Height++ }, Violations{Unchecked: 1}},
+		"two tips above chain": {func(r *result, _ []blockRecord) {
+			r.Members[0].Height, r.Members[1].Height, r.Members[1].Hash = 5, 5, ledger.Hash{9}
+		}, Violations{Unchecked: 1, DivergentTips: 1}},
+		"saved above chain": {func(r *result, b []blockRecord) {
+			r.Members[1].Height, r.Submissions[3].Position.Height, b[3].Entries = 5, 5, nil
+		}, Violations{Unchecked: 2}},
+		"saved above the author's tip": {func(r *result, b []blockRecord) {
+			r.Submissions[3].Position.Height, b[3].Entries = 5, nil
+		}, Violations{Lost: 1}},
+		"queued at a lagging author": {func(r *result, b []blockRecord) {
+			markQueued(&r.Submissions[3])
+			r.Members[1].Height, r.Members[1].Hash = 3, b[2].Hash
+		}, Violations{Queued: 1, LaggingMembers: 1}},
 		"forked copy": {func(r *result, _ []blockRecord) {
 			r.Ledgers = append(r.Ledgers, ledgerCopy{Blocks: make([]blockRecord, 2)})
 		}, Violations{DivergentTips: 1}},
