@@ -48,3 +48,9 @@ func CountPreferredServers(group *ledger.Group) int {
 	}
 	return len(group.Workers)
 }
+
+// IsIdleReplica reports whether server is a replica that members choose only after every stand-alone worker.
+func (i *Identity) IsIdleReplica(server ledger.ServerID) bool {
+	group := &i.Configuration.Groups[server.Group]
+	return i.Configuration.IsReplica(server) && CountPreferredServers(group) == len(group.Workers)
+}

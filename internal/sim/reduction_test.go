@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -10,7 +11,8 @@ import (
 
 func TestPartitionAmongWorkersVoidsNoRound(t *testing.T) {
 	const requestEvent = "round/table request"
-	runSizedScenario(t, ledgertest.Options{MemberCount: 6, WorkerCount: 6}, 0, func(s *simulation) []*machine {
+	// With fewer than six workers, the replicas serve members too, so every server reduces a slice.
+	runSizedScenario(t, ledgertest.Options{MemberCount: 8, WorkerCount: 5}, 0, func(s *simulation) []*machine {
 		s.runUntil(6 * time.Second)
 		before, workers := s.chain.getTip(), s.listByGroup(0, RoleWorker)
 		s.cutPaths(workers[:3], workers[3:], never)
@@ -43,6 +45,20 @@ func TestWorkersGetEachBlockOnce(t *testing.T) {
 		for _, m := range s.listByRole(RoleWorker) {
 			testutil.RequireEqual(t, "height of "+m.name, m.process.getTip().Height, s.chain.getTip().Height)
 		}
+		return nil
+	})
+}
+
+func TestPartitionOfAnIdleReplicaVoidsNoRound(t *testing.T) {
+	runSizedScenario(t, ledgertest.Options{MemberCount: 6, WorkerCount: 6}, 0, func(s *simulation) []*machine {
+		s.runUntil(6 * time.Second)
+		before := s.chain.getTip()
+		replicas := slices.DeleteFunc(s.listByGroup(0, RoleReplica), func(m *machine) bool { return m.process.server.GetStatus().IsAggregator })
+		s.cutPaths(s.listByGroup(0, RoleWorker), replicas[:1], s.now+3900*time.Millisecond)
+		s.runUntil(s.now + 3900*time.Millisecond)
+		after := s.chain.getTip()
+		testutil.RequireEqual(t, "has requested slices", s.result.Coverage["round/table request"] > 0, true)
+		testutil.RequireEqual(t, "blocks and rounds in the partition", [2]uint64{after.Height - before.Height, after.Round - before.Round}, [2]uint64{4, 4})
 		return nil
 	})
 }

@@ -20,8 +20,8 @@ type CollectorOptions struct {
 	AcceptedHash ledger.Hash
 	// Contributors are distinct indices in the group of Self.
 	Contributors []uint8
-	// IsSlow reports whether a contributor should reduce no slice.
-	IsSlow func(ledger.ServerID) bool
+	// CanReduce reports whether a server is ready, and not slower than its peers.
+	CanReduce func(ledger.ServerID) bool
 	// Random must be a CSPRNG.
 	Random io.Reader
 	Send   protocol.SendFunc
@@ -45,9 +45,7 @@ type Collector struct {
 // NewCollector chooses the reducers. It panics if options.Random fails.
 func NewCollector(options CollectorOptions) *Collector {
 	c := &Collector{options: options, maskKeys: map[uint8]*protocol.MaskKey{}}
-	if len(options.Contributors) > maxDirectCount {
-		c.reducers = slices.DeleteFunc(slices.Clone(options.Contributors), func(index uint8) bool { return options.IsSlow(c.getServer(index)) })
-	}
+	c.reducers = c.selectReducers()
 	if len(c.reducers) > 0 {
 		for _, index := range options.Contributors {
 			c.maskKeys[index] = new(protocol.MaskKey)
@@ -58,6 +56,24 @@ func NewCollector(options CollectorOptions) *Collector {
 		c.missing, c.requested = append(c.missing, slices.Clone(options.Contributors)), append(c.requested, nil)
 	}
 	return c
+}
+
+// selectReducers prefers the other replicas if they serve no members. Their links take longer, but a round
+// then waits for the slowest of the busy workers once, and not twice in a row.
+func (c *Collector) selectReducers() (reducers []uint8) {
+	o := &c.options
+	if len(o.Contributors) <= maxDirectCount {
+		return nil
+	}
+	for _, replica := range o.ListGroupReplicas(o.Self.Group) {
+		if replica != o.Self && o.CanReduce(replica) && o.IsIdleReplica(replica) {
+			reducers = append(reducers, replica.Index)
+		}
+	}
+	if len(reducers) > 1 && len(o.Contributors) <= maxReplicaTableCount*len(reducers) {
+		return reducers
+	}
+	return slices.DeleteFunc(slices.Clone(o.Contributors), func(index uint8) bool { return !o.CanReduce(c.getServer(index)) })
 }
 
 func (c *Collector) getServer(index uint8) ledger.ServerID {

@@ -73,9 +73,8 @@ func (n *Node) SendTable(aggregator uint8, verdict *protocol.Verdict, table []by
 	c := &contribution{header: header, reducers: route.Reducers, table: table}
 	n.contributions = append(n.contributions, c)
 	// Each contributor starts at another reducer, so that the parts do not arrive together.
-	firstIndex, _ := slices.BinarySearch(c.reducers, self)
 	for step := range c.reducers {
-		index := (firstIndex + 1 + step) % len(c.reducers)
+		index := (int(self) + step) % len(c.reducers)
 		n.sendPart(c.getPart(index), c.reducers[index])
 	}
 }

@@ -1,8 +1,9 @@
-// Package reduction sums the tables of a group's workers, so that no link carries more than about
-// two tables in a round, however many workers there are. It has no I/O and reads no clock.
+// Package reduction sums the tables of a group's workers, so that the aggregator's link carries about
+// one table in a round, however many workers there are. It has no I/O and reads no clock.
 //
 // A contributor is a worker with an accepted share. If there are few, each sends the aggregator
-// its whole table. Otherwise the table is cut into slices, and each slice has a reducer:
+// its whole table. Otherwise the table is cut into slices, and each slice has a reducer, which is
+// an idle replica or a contributor:
 //
 //  1. The aggregator's [Collector] gives every contributor a route: the reducers and a mask key.
 //  2. A contributor's [Node] masks its table, and sends each slice to its reducer.
@@ -29,6 +30,8 @@ const (
 	// maxDirectCount is the most contributors that send whole tables. Slices take two tables' link time
 	// and one more message delay.
 	maxDirectCount = 3
+	// maxReplicaTableCount is the most tables' worth of slices that an idle replica receives.
+	maxReplicaTableCount = 9
 	// maxRequestedTableCount is the size of the parts, in tables, at which one batch of requests ends.
 	maxRequestedTableCount = 2
 )

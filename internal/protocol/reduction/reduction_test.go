@@ -58,7 +58,7 @@ func newGroup(t *testing.T, seed uint64, contributorCount int, slowIndices ...ui
 	}
 	options := reduction.CollectorOptions{
 		Round: roundNumber, Random: source, Send: g.newSendFunc(aggregatorIndex),
-		IsSlow: func(id ledger.ServerID) bool { return slices.Contains(slowIndices, id.Index) },
+		CanReduce: func(id ledger.ServerID) bool { return !slices.Contains(slowIndices, id.Index) },
 	}
 	servers := tip.Configuration.ListServers(0)
 	for _, id := range servers {
@@ -160,7 +160,8 @@ func (g *group) requireLinkLoad(maxTableCount float64) {
 }
 
 func TestLinkLoadDoesNotGrowWithTheWorkers(t *testing.T) {
-	for contributorCount, maxTableCount := range map[int]float64{1: 1, 3: 3, 4: 1.01, 11: 1.01, 27: 1.01, 30: 2} {
+	// The two other replicas reduce the tables of up to 18 workers.
+	for contributorCount, maxTableCount := range map[int]float64{1: 1, 3: 3, 4: 2, 18: 9, 19: 1.01, 27: 1.01, 30: 2} {
 		g := newGroup(t, 0, contributorCount)
 		g.requireSum()
 		g.requireLinkLoad(maxTableCount)
@@ -177,11 +178,11 @@ func TestReducersGetOnlyMaskedCells(t *testing.T) {
 	}
 }
 
-func TestSlowWorkerReducesNoSlice(t *testing.T) {
-	g := newGroup(t, 0, 10, 25)
+func TestSlowServerReducesNoSlice(t *testing.T) {
+	g := newGroup(t, 0, 10, 1, 25)
 	g.requireSum()
-	if slices.ContainsFunc(g.sent, func(p packet) bool { return p.recipient == 25 && p.message.WorkerTable != nil }) {
-		t.Error("the slow worker received a part")
+	if slices.ContainsFunc(g.sent, func(p packet) bool { return (p.recipient == 1 || p.recipient == 25) && p.message.WorkerTable != nil }) {
+		t.Error("a slow server received a part")
 	}
 }
 
@@ -212,6 +213,17 @@ func TestFaultsCostFewCopies(t *testing.T) {
 	}
 }
 
+func TestLostReplicaVoidsNoRound(t *testing.T) {
+	g := newGroup(t, 0, 12)
+	g.getDelay = func(p packet) time.Duration {
+		if p.recipient == 1 {
+			return lostDelay
+		}
+		return 0
+	}
+	g.requireSum()
+}
+
 func TestLostWorkerIsNamed(t *testing.T) {
 	g := newGroup(t, 0, 27)
 	g.getDelay = func(p packet) time.Duration {
@@ -230,7 +242,7 @@ func TestLostWorkerIsNamed(t *testing.T) {
 
 func TestRandomDelaysNeverChangeTheSum(t *testing.T) {
 	for seed := range uint64(40) {
-		g := newGroup(t, seed, 4+int(seed%8))
+		g := newGroup(t, seed, 4+int(seed%8), uint8(seed%2))
 		g.getDelay = func(p packet) time.Duration {
 			if p.message.WorkerTable != nil && p.recipient != aggregatorIndex && g.random.IntN(20) == 0 {
 				return lostDelay
@@ -242,7 +254,7 @@ func TestRandomDelaysNeverChangeTheSum(t *testing.T) {
 }
 
 func TestInvalidPartsAreRefused(t *testing.T) {
-	g := newGroup(t, 0, 4)
+	g := newGroup(t, 0, 4, 1)
 	g.collector.PrepareTable()
 	sender := ledger.ServerID{Index: 26}
 	for expected, part := range map[string]*protocol.WorkerTable{

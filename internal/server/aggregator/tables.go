@@ -20,7 +20,8 @@ func (a *Aggregator) requestTables(r *round, lists []protocol.AuditList) {
 		}
 	}
 	tables := reduction.NewCollector(reduction.CollectorOptions{
-		Identity: a.Identity, Round: r.number, AcceptedHash: r.audit.acceptedHash, Contributors: contributors, IsSlow: a.IsEjected, Random: a.Random, Send: a.Send,
+		Identity: a.Identity, Round: r.number, AcceptedHash: r.audit.acceptedHash, Contributors: contributors, Random: a.Random, Send: a.Send,
+		CanReduce: func(id ledger.ServerID) bool { return a.IsReady(id) && !a.IsEjected(id) },
 	})
 	for index, list := range lists {
 		verdict := &protocol.Verdict{

@@ -96,7 +96,8 @@ func (w *Worker) isRoundDue(number uint64, now time.Time) bool {
 	case number <= w.failoverRound && elapsed < parameters.SubmissionDeadline/2:
 		return false
 	case r == nil:
-		return elapsed >= max(parameters.SendWindow, parameters.SubmissionDeadline/2) && w.canCloseEarly(number, new(round), elapsed)
+		// Every round waits for the empty list of a replica that is no member's first choice.
+		return (w.identity.IsIdleReplica(w.identity.Self) || elapsed >= max(parameters.SendWindow, parameters.SubmissionDeadline/2)) && w.canCloseEarly(number, new(round), elapsed)
 	default:
 		// Members that fail over send both parts together, so allow them time to appear.
 		return now.Sub(r.earlyPartTime) >= parameters.ReleaseInterval && w.canCloseEarly(number, r, elapsed)

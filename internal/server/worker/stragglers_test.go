@@ -51,3 +51,13 @@ func TestEarlyCloseLeavesOutFewMembersAndNoneThreeTimes(t *testing.T) {
 		w.recordStraggler(0, protocol.KindEarlyPart, uint64(1+round), getLastInstant(uint64(1+round)))
 	}
 }
+
+func TestIdleReplicaDelaysNoRound(t *testing.T) {
+	for workerCount, expected := range map[int]bool{5: false, 6: true} {
+		fixture, w := ledgertest.New(ledgertest.Options{WorkerCount: workerCount}), New(Options{})
+		w.identity = protocol.FindIdentity(fixture.Genesis.Tip(), fixture.ServerKeys[0])
+		configuration := w.identity.Configuration
+		earliestClose := configuration.RoundStart(9).Add(configuration.Parameters.SendWindow + configuration.Parameters.ReleaseInterval)
+		testutil.RequireEqual(t, fmt.Sprintf("empty round beside %d workers is due at the earliest close", workerCount), w.isRoundDue(9, earliestClose), expected)
+	}
+}
