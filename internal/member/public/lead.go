@@ -58,8 +58,9 @@ func (h *submissionHistory) estimatePath(parameters ledger.Parameters) pathEstim
 	usualDelay, isLong := delays[len(delays)-1-len(delays)/leadOutlierInterval], delays[0] >= minLongPathDelay
 	hasQueue := maxDelay >= delays[0]+parameters.ReleaseInterval
 	if hasParity {
-		// A lost datagram delays nothing, so a slow sample is a stall or the start of a connection.
-		usualDelay, isLong = delays[len(delays)-1-min(len(delays)/2, leadSampleCount/leadOutlierInterval)], false
+		// A lost datagram delays nothing, so a slow sample is a stall or the start of a connection. The margin
+		// for short stalls is about that of a near member.
+		usualDelay, isLong = delays[len(delays)-1-min(len(delays)/2, leadSampleCount/leadOutlierInterval)]+parameters.ReleaseInterval/2, false
 	} else if isLong && (hasQueue || len(h.submissions) < leadSampleCount) {
 		// Losses are too rare to show in every sample, so only a full and even one shortens the lead.
 		usualDelay = maxLeadFactor * delays[0]

@@ -52,3 +52,19 @@ func TestQueueMovesTheEarlyPartAheadUnlessTheWorkerNeedsTheTime(t *testing.T) {
 		testutil.RequireEqual(t, "additional lead of the last position", getEarlyLead(true)-getEarlyLead(false), expected)
 	}
 }
+
+func TestSendLeadWithParityCoversNoRetransmission(t *testing.T) {
+	var history submissionHistory
+	addSubmissions := func(count int, delay time.Duration, hasParity bool) pathEstimate {
+		for range count {
+			history.addSubmission(submittedRound{RoundTraffic: RoundTraffic{Round: history.totals.sentRoundCount}, arrivalDelay: delay * time.Millisecond, hasParity: hasParity})
+		}
+		return history.estimatePath(ledger.DefaultParameters())
+	}
+	addSubmissions(2, 900, false)
+	addSubmissions(1, 400, true)
+	testutil.RequireEqual(t, "after the start on TCP", addSubmissions(2, 145, true), pathEstimate{lead: 100 * time.Millisecond})
+	addSubmissions(50, 145, true)
+	testutil.RequireEqual(t, "after a stall", addSubmissions(2, 900, true), pathEstimate{lead: 100 * time.Millisecond, hasQueue: true})
+	testutil.RequireEqual(t, "after a return to TCP", addSubmissions(minLeadSampleCount+1, 145, false), pathEstimate{lead: 575 * time.Millisecond, isLong: true})
+}
