@@ -23,7 +23,7 @@ const (
 	// probeDelay lets the server finish the handshake before the first probe.
 	probeDelay = 5 * time.Millisecond
 	// An unanswered probe is repeated with each of the first eagerProbeCount submissions, and then with one of probeInterval.
-	eagerProbeCount, probeInterval = 8, 32
+	eagerProbeCount, probeInterval = 8, 8
 	// A session ends if it has had no report for maxUnansweredCount submissions and answerTimeout, as TCP would.
 	maxUnansweredCount, answerTimeout = 4, 20 * time.Second
 	// maxStateAge is the age up to which getSendState reads no input. It covers the time from PrepareWindow to the last write.
