@@ -53,7 +53,7 @@ type chain struct {
 	queue writeQueue
 	// transitions are all blocks with a change up to the tip, without entries.
 	transitions []*ledger.Block
-	// held are consecutive blocks that end at the tip, and that the queue cannot take yet.
+	// held are blocks in ascending order, up to the tip, that the queue cannot take yet.
 	held []verifiedBlock
 }
 

@@ -25,13 +25,16 @@ const (
 	slowFetchRate = 12 << 20
 )
 
-// getGap returns the heights up to the tip that the member has neither stored nor in memory.
+// getGap returns the first range of heights up to the tip that the member has neither stored nor in memory.
 func (c *chain) getGap() catchup.Gap { return *c.gap.Load() }
 
 // publishGap follows each change of the queue or the tip. The caller holds the mutex.
 func (c *chain) publishGap() {
 	tipHeight := c.getState().tip.Height
-	gap := catchup.Gap{First: c.queue.tip.Height + 1, Last: tipHeight - uint64(len(c.held)), BytesPerSecond: fastFetchRate}
+	gap := catchup.Gap{First: c.queue.tip.Height + 1, Last: tipHeight, BytesPerSecond: fastFetchRate}
+	if len(c.held) > 0 {
+		gap.Last = c.held[0].tip.Height - 1
+	}
 	if retainedCount := c.retainedCount.Load(); retainedCount > 0 && gap.First+retainedCount < tipHeight {
 		gap.BytesPerSecond = slowFetchRate
 	}
@@ -163,9 +166,10 @@ func (c *chain) addCheckpoint(checkpoint *ledger.Checkpoint) error {
 	return nil
 }
 
-// openGap publishes a state whose tip has skipped blocks. The caller holds the mutex.
+// openGap publishes a state whose tip has skipped blocks. The held ones stay: a member that misses
+// one content now and then would otherwise fetch all from the replicas, and never close its gap. The caller holds the mutex.
 func (c *chain) openGap(next *chainState) {
-	next.summaries, c.held = nil, nil
+	next.summaries = nil
 	c.state.Store(next)
 	c.publishGap()
 	c.onChange()

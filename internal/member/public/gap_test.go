@@ -138,3 +138,27 @@ func TestChangedRetentionApplies(t *testing.T) {
 	}
 	s.requireCompleteStore()
 }
+
+func TestSecondSkipKeepsTheBlocksAboveTheFirstGap(t *testing.T) {
+	s := newFixture(t)
+	s.skipRounds(30)
+	addBlocks := func(first, last int) {
+		for _, block := range s.Ledger.Blocks[first-1 : last] {
+			testutil.RequireSuccess(t, s.chain.addBlock(block))
+		}
+	}
+	requireGap := func(first, last uint64) {
+		gap := s.chain.getGap()
+		testutil.RequireEqual(t, "the gap", [2]uint64{gap.First, gap.Last}, [2]uint64{first, last})
+	}
+	testutil.RequireSuccess(t, s.chain.checkAnnouncement(s.Ledger.Blocks[7].Summarize()))
+	addBlocks(9, 18)
+	testutil.RequireSuccess(t, s.chain.checkAnnouncement(s.Ledger.Blocks[25].Summarize()))
+	requireGap(1, 8)
+	addBlocks(27, 30)
+	addBlocks(1, 8)
+	requireGap(19, 26)
+	addBlocks(19, 26)
+	s.processIgnoringErrors()
+	testutil.RequireEqual(t, "stored tip", s.Store().Tip().Hash, s.Ledger.Tip.Hash)
+}

@@ -81,6 +81,8 @@ type Backfiller struct {
 	// startHeight is where the transfer of the present gap began, or 0 if there is none.
 	// nextHeight is the first block that is in no chunk yet.
 	startHeight, nextHeight uint64
+	// lastHeight is the end of the gap at the latest Poll.
+	lastHeight uint64
 	// chunks are consecutive, end before nextHeight, and have not been passed to Keep.
 	chunks    []*chunk
 	limiter   *rate.Limiter
@@ -118,6 +120,7 @@ func (b *Backfiller) Poll(configuration *ledger.Configuration, key ed25519.Priva
 	defer b.mutex.Unlock()
 	gap, now := b.options.GetGap(), b.options.Host.Now()
 	isFetching := b.updateTransfer(gap)
+	b.lastHeight = gap.Last
 	for _, l := range slices.Clone(b.lanes) {
 		if !isFetching && now-b.requestTime >= minHedgeDelay {
 			l.close(0)
@@ -138,8 +141,8 @@ func (b *Backfiller) updateTransfer(gap Gap) bool {
 	case gap.IsEmpty() || b.startHeight == 0 && gap.IsBlocked:
 		b.startHeight, b.chunks, b.rateShift = 0, nil, 0
 		return false
-	case b.startHeight == 0:
-		b.startHeight, b.nextHeight = gap.First, gap.First
+	case b.startHeight == 0 || gap.First > b.lastHeight:
+		b.startHeight, b.nextHeight, b.chunks = gap.First, gap.First, nil
 	case len(b.chunks) == 0 && b.isRepetitionDue(gap):
 		if gap.IsBlocked {
 			return false

@@ -38,7 +38,9 @@ func (p pendingResponse) deliver(t *testing.T) {
 
 // backfill is the transfer of a gap of padded blocks. A block with a round is invalid.
 type backfill struct {
-	gap      Gap
+	gap Gap
+	// nextGap, if not nil, replaces gap once that is empty.
+	nextGap  *Gap
 	getModel func(ledger.ServerID) replicaModel
 	// isDropping, if not nil, reports whether the consumer has no memory at a time.
 	isDropping func(now time.Duration) bool
@@ -60,6 +62,9 @@ func (f *backfill) run(t *testing.T) *backfill {
 		Keep: func(block VerifiedBlock) error {
 			if block.Tip.Height == f.gap.First && !f.gap.IsBlocked {
 				f.gap.First, f.duration = f.gap.First+1, host.Elapsed
+			}
+			if f.gap.IsEmpty() && f.nextGap != nil {
+				f.gap, f.nextGap = *f.nextGap, nil
 			}
 			testutil.RequireEqual(t, "a block is missing", f.isDropping == nil && block.Tip.Height > f.gap.First, false)
 			return nil
@@ -192,4 +197,12 @@ func TestRateLimitedReplicasSendNoChunkTwice(t *testing.T) {
 		}
 	})
 	testutil.RequireEqual(t, "sent blocks", sentCount, blockCount)
+}
+
+func TestBackfillSkipsTheBlocksBetweenTwoGaps(t *testing.T) {
+	f := &backfill{gap: Gap{First: 1, Last: 8, BytesPerSecond: 1 << 30}, getModel: func(ledger.ServerID) replicaModel { return newDelayModel(0) }}
+	f.nextGap = &Gap{First: 5001, Last: 5008, BytesPerSecond: 1 << 30}
+	if f.run(t); f.gap.Last != 5008 || len(f.trace) > 16 {
+		t.Errorf("the transfer ended at block %d after the requests %v", f.gap.Last, f.trace)
+	}
 }
