@@ -20,6 +20,8 @@ const (
 	// The demand is the mean rate of the frames over about demandWindow. A rate below demandMargin times that is too low.
 	// At the target, which is targetFactor times the demand and at least initialRate, a round's frames take a small part of it.
 	demandWindow, demandMargin, targetFactor = 4 * time.Second, 1.25, 6
+	// An overload takes the rate to overloadFactor times the demand at once. A member sends for at most half of the time.
+	overloadFactor = 2.5
 	// A rate is also too low if frames have been waiting for maxBusyDuration.
 	maxBusyDuration = 2 * time.Second
 	// decreaseFactor is beta of CUBIC (RFC 9438). growthFactor, in bytes per second to the fourth, follows
@@ -116,7 +118,7 @@ func (c *rateController) applySample(sample pathSample, now time.Duration) {
 	// One outage is no overload, so this precedes the sample. With a backlog, a lower rate does send fewer bytes.
 	floor, ceiling := 0.0, maxRate
 	if sample.isFast && c.lossFraction > overloadLoss {
-		ceiling = c.demand
+		ceiling = overloadFactor * c.demand
 	} else if sample.isFast && !c.hasBacklog(now) {
 		floor = min(max(targetFactor*c.demand, initialRate), maxRate)
 	}
