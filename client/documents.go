@@ -24,7 +24,7 @@ type Progress struct {
 type Estimate struct {
 	// Size is that of the content, in bytes.
 	Size int64 `json:"size"`
-	// Seconds assumes that the member sends nothing but its documents.
+	// Seconds assumes that the member goes on posting at its recent rate, and sends no list.
 	Seconds int64 `json:"seconds"`
 }
 

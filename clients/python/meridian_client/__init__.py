@@ -194,6 +194,7 @@ class Client:
         size = os.path.getsize(path)
         if size > _MAX_DOCUMENT_SIZE and not is_hash_only:
             raise RefusalError(413, f"the file has {size} bytes, and the limit of a document is {_MAX_DOCUMENT_SIZE}: pass is_hash_only")
+        self.estimate_seconds(1)  # A refusal of the token during an upload would look like a lost connection.
         query = urllib.parse.urlencode({"to": ",".join(_check_recipients(to)), "name": name or Path(path).name, "media_type": media_type})
         values = {
             "Idempotency-Key": idempotency_key or uuid.uuid4().hex, "Ordering-Key": ordering_key,

@@ -155,6 +155,7 @@ export class Client {
   async postFile(path: string, { to, name = basename(path), mediaType = "", isHashOnly, idempotencyKey, orderingKey, ...fields }: FileOptions): Promise<Status> {
     const { size } = statSync(path);
     if (size > MAX_DOCUMENT_SIZE && !isHashOnly) throw new RefusalError(413, `the file has ${size} bytes, and the limit of a document is ${MAX_DOCUMENT_SIZE}: pass isHashOnly`);
+    await this.estimateSeconds(1); // A refusal of the token during an upload would look like a lost connection.
     const values = {
       "Idempotency-Key": idempotencyKey || randomUUID(), "Ordering-Key": orderingKey, "First-Submission-Time": idempotencyKey ? undefined : this.#nodeTime?.toJSON(),
       "Record-Subject": fields.subject, "Record-Hands-To": fields.handsTo, "Record-Acknowledges": fields.acknowledges, "Record-Corrects": fields.corrects,

@@ -93,11 +93,12 @@ func (r *request) parseFile(kind document.Kind) (client.Submission, document.Man
 
 func (h documentHandler) submitDocument(r *request) error {
 	submission, manifest, err := r.parseFile(document.KindDocument)
-	if err != nil {
-		return err
-	}
 	if mediaType, _, _ := mime.ParseMediaType(r.Header.Get("Content-Type")); mediaType == "multipart/form-data" {
-		return newError(http.StatusBadRequest, "Content-Type is %s, expected the file's bytes as the body, as from curl --data-binary", mediaType)
+		err = newError(http.StatusBadRequest, "Content-Type is %s, expected the file's bytes as the body, as from curl --data-binary", mediaType)
+	}
+	if err != nil {
+		_ = r.CopyBody(io.Discard, document.MaxSize) // Many clients read no response until they have sent the body.
+		return err
 	}
 	content, err := h.openSpool(submission.Kind)
 	if err != nil {

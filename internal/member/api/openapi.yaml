@@ -109,7 +109,7 @@ paths:
   /v1/documents/estimate:
     get:
       operationId: estimateDocument
-      summary: Get the time that a new document would take, if it does not compress and the member sends nothing but its documents.
+      summary: Get the time that a new document would take, if it does not compress and the member goes on posting at its recent rate.
       parameters:
         - {name: size, in: query, required: true, description: Its size in bytes., schema: {type: integer, minimum: 1}}
       responses:

@@ -60,6 +60,7 @@ type sender struct {
 	pausedHeight uint64
 	presence
 	transferLimit transferLimit
+	singleLoad    singleLoad
 	// watermark is the latest that a follower has applied.
 	watermark *Watermark
 

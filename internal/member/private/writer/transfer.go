@@ -245,7 +245,7 @@ func (t *transfer) measureRemainder() (unsavedSize, compressedSize int64) {
 }
 
 // EstimateTransfer returns the time until a new document of size bytes, which compresses to compressedSize, is saved,
-// if the present limits last and the member sends nothing but the documents that precede it.
+// if the present limits and the recent rate of single submissions last. It counts earlier documents, but no list.
 func (s *sender) EstimateTransfer(size, compressedSize int64) time.Duration {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -255,7 +255,10 @@ func (s *sender) EstimateTransfer(size, compressedSize int64) time.Duration {
 // countTransferRounds returns the used rounds that compressedSize bytes of a content of size bytes take. An admission
 // that an overflow has lowered recovers within a minute, so it does not count.
 func (s *sender) countTransferRounds(size, compressedSize int64) float64 {
-	return float64(compressedSize) / chunkBytesPerEntry / float64(s.transferLimit.getWriteCount(s.view.Tip.Configuration.Parameters.WriteCount, size > maxShortTransferSize))
+	const minSpareCount = 0.25 // A member whose records fill every write gets a finite estimate.
+	writeCount := s.view.Tip.Configuration.Parameters.WriteCount
+	spareCount := max(float64(writeCount)-s.singleLoad.getMean(s.plan.round), minSpareCount)
+	return float64(compressedSize) / chunkBytesPerEntry / min(spareCount, float64(s.transferLimit.getWriteCount(writeCount, size > maxShortTransferSize)))
 }
 
 // estimateRemainingTime is the time of roundCount used rounds after the transfers for which isEarlier holds.

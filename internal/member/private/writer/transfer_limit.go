@@ -1,6 +1,10 @@
 package writer
 
-import "meridian.example/meridian/ledger"
+import (
+	"math"
+
+	"meridian.example/meridian/ledger"
+)
 
 const (
 	// maxShortTransferSize is the largest content that may use nearly the whole allowance, for about as long as a list.
@@ -42,8 +46,31 @@ func (l *transferLimit) getWriteCount(writeCount int, isLong bool) int {
 	return max(min(writeCount-writeCount/8, writeCount>>l.halvingCount), 1)
 }
 
+// singleLoad is a moving average of the writes of single submissions in a round. Only estimates use it.
+type singleLoad struct {
+	mean float64
+	// latestCount is that of round, and is not in mean yet.
+	round       uint64
+	latestCount int
+}
+
+// getMean returns the average before round.
+func (l *singleLoad) getMean(round uint64) float64 {
+	const decay = 0.95
+	if round <= l.round {
+		return l.mean
+	}
+	return (l.mean*decay + float64(l.latestCount)*(1-decay)) * math.Pow(decay, float64(round-l.round-1))
+}
+
+// setCount replaces the count of round, which each new offer of that round changes.
+func (l *singleLoad) setCount(round uint64, count int) {
+	l.mean, l.round, l.latestCount = l.getMean(round), round, count
+}
+
 // selectTransfers returns the entries of documents for up to spareCount writes.
 func (p *planner) selectTransfers(spareCount int) ([]entry, error) {
+	p.singleLoad.setCount(p.plan.round, len(p.selected[prioritySingle]))
 	writeCount := p.view.Tip.Configuration.Parameters.WriteCount
 	spareCount = min(spareCount, p.transferLimit.getWriteCount(writeCount, false))
 	err := p.selectPriority(priorityTransfer, spareCount)

@@ -72,6 +72,26 @@ func TestDocumentIsOneRecordWhoseProgressMeetsItsEstimate(t *testing.T) {
 	testutil.RequireEqual(t, "content is equal", bytes.Equal(must.Get(io.ReadAll(reader)), content), true)
 }
 
+func TestEstimateOfABusyMemberCountsItsRecords(t *testing.T) {
+	h := newArchiveHarness(t)
+	runBusyRound := func() {
+		for index := range ledger.DefaultWriteCount / 2 {
+			h.submitAll(newRecord(fmt.Sprint(h.view.NextRound, " ", index), "member-2"))
+		}
+		h.runRounds(1)
+	}
+	for range 60 {
+		runBusyRound()
+	}
+	status, duration := h.submitDocument(newDocument("bill.pdf", 2*document.ChunkSize)), time.Duration(0)
+	for ; !must.Get(h.writer.GetStatus(status.ID)).State.IsFinal(); duration += h.chain.Tip.Configuration.Parameters.RoundDuration {
+		runBusyRound()
+	}
+	if estimate := status.Transfer.RemainingTime; duration > estimate*11/10 || duration < estimate*9/10 {
+		t.Errorf("the transfer took %v, and the estimate was %v", duration, estimate)
+	}
+}
+
 func TestDocumentUsesOnlySpareWrites(t *testing.T) {
 	h := newArchiveHarness(t)
 	large, largeContent := newDocument("large", maxShortTransferSize+1)
