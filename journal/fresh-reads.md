@@ -23,6 +23,12 @@ condition or gives 503. The zero value is the strictest, and a test calls every 
 **Wrong guess.** `export entries` took its last height from the status, which a node that is cut off still gives. It now
 asks for the latest block.
 
+## Followers
+
+A long poll that had records waited for the proof too. On separate machines that took one to two rounds, so a recipient got two blocks' records every 2 s, 0.8 s after
+their authors at the median. One machine hid it, since its blocks arrive before the next submission. A follower reads on anyway, so with `follow=true` any page
+with elements counts as full. It is a parameter because a released client may read one page with `wait`, and rely on its completeness.
+
 ## A list that never ended
 
 A client that read `/v1/blocks?from=` until a page was empty never finished: the proof that a page is current takes about a round, and that round adds a block.

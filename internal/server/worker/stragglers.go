@@ -38,7 +38,7 @@ func (w *Worker) recordStraggler(member uint32, kind node.Kind, number uint64, n
 // canCloseEarly reports whether r, the round number, can close at elapsed after its start. Among
 // thousands of members, one is nearly always slow, and waiting for it would delay all others. So
 // the share that may be missing grows with time, and is larger after a silence, in which waiting has
-// gained nothing. A member that this has hit twice is waited for. journal/critical-path.md has the figures.
+// gained nothing. A member that this has hit twice is waited for. journal/world-load.md has the figures.
 func (w *Worker) canCloseEarly(number uint64, r *round, elapsed time.Duration) bool {
 	parameters := w.identity.Configuration.Parameters
 	earliestClose := parameters.SendWindow + parameters.ReleaseInterval

@@ -40,15 +40,7 @@ func getThreadSeconds() float64 {
 // completeCounters adds the other counters to those of [SampleProcess].
 func (r *counterReader) completeCounters(c *Counters) {
 	c.CPUSeconds -= getThreadSeconds() - r.initialThreadSeconds
-	statistics, _ := r.proc.Stat()
-	for core, times := range statistics.CPU {
-		if r.allowedCores.IsSet(int(core)) {
-			*c = c.addScaled(1, Counters{
-				UserSeconds: times.User + times.Nice, KernelSeconds: times.System + times.IRQ + times.SoftIRQ,
-				StolenSeconds: times.Steal, DiskSeconds: times.Iowait, IdleSeconds: times.Idle,
-			})
-		}
-	}
+	*c = c.addScaled(1, r.readCoreTimes())
 	// A sum would count the packets of bonds, bridges and tunnels twice.
 	interfaces, _ := r.proc.NetDev()
 	for name, line := range interfaces {
@@ -61,7 +53,29 @@ func (r *counterReader) completeCounters(c *Counters) {
 	}
 }
 
-// readRunQueueSeconds avoids package procfs, which takes five times as long for the hundreds of threads of a swarm.
+// readCoreTimes and readRunQueueSeconds avoid package procfs, whose parsers took a twentieth of a benchmark's processor time.
+func (r *counterReader) readCoreTimes() (total Counters) {
+	const ticksPerSecond = 100
+	text, _ := os.ReadFile("/proc/stat")
+	for line := range strings.Lines(string(text)) {
+		if !strings.HasPrefix(line, "cpu") {
+			break
+		}
+		fields := strings.Fields(line)
+		if core, err := strconv.Atoi(fields[0][len("cpu"):]); err != nil || !r.allowedCores.IsSet(core) {
+			continue
+		}
+		var ticks [8]float64 // user, nice, system, idle, iowait, irq, softirq, steal
+		for index, field := range fields[1:min(len(fields), 1+len(ticks))] {
+			ticks[index], _ = strconv.ParseFloat(field, 64)
+		}
+		total = total.addScaled(1.0/ticksPerSecond, Counters{
+			UserSeconds: ticks[0] + ticks[1], KernelSeconds: ticks[2] + ticks[5] + ticks[6], IdleSeconds: ticks[3], DiskSeconds: ticks[4], StolenSeconds: ticks[7],
+		})
+	}
+	return total
+}
+
 func (r *counterReader) readRunQueueSeconds() (seconds float64) {
 	directory, err := os.Open("/proc/self/task")
 	if err != nil {
