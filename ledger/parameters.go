@@ -74,7 +74,7 @@ func (p Parameters) WithRosterSize(memberCount int) Parameters {
 	case memberCount < 200:
 		p.CellCount, p.RoundCapacity = 64, 80
 	default:
-		// With less, four colluding members reach an overflow at peak under a stride; see journal/overflow-leak.md.
+		// With less, a backlog drains slower than it arose; see journal/fifo-release.md.
 		p.CellCount, p.RoundCapacity = 136, 200
 	}
 	return p

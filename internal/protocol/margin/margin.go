@@ -29,13 +29,15 @@ const (
 	defaultRosterSize, defaultArrivalCount = 6000, 40
 	// undeclaredSpeedup is the highest s without a peak rate. It lets a backlog drain at a gap of 2.
 	undeclaredSpeedup = 2.2
-	// minPacedAttemptCount is the least K that holds undeclaredSpeedup rounds of the default load.
-	minPacedAttemptCount = 136
+	// From minPacedAttemptCount on, a table holds defaultPacedSpeedup rounds of the default load, though only
+	// the default table does so beside colluders. With less, a backlog would grow at a gap of 2.
+	minPacedAttemptCount, defaultPacedSpeedup = 136, 2.12
 )
 
 // Margin is that of one configuration.
 type Margin struct {
-	// Speedup is s. PacedSpeedup replaces it while the ledger leaves out rounds.
+	// Speedup is s. PacedSpeedup replaces it while the ledger leaves out rounds, when a
+	// table has only one round of the members' own decoys.
 	Speedup, PacedSpeedup float64
 
 	attemptCount, writeCount, arrivalCount float64
@@ -49,33 +51,34 @@ type Margin struct {
 // A smaller one is assumed to stay far below the capacity of its table.
 func Compute(p ledger.Parameters, memberCount int) Margin {
 	m := Margin{attemptCount: float64(p.GetAttemptCount()), writeCount: float64(p.WriteCount), minListWriteCount: 1}
-	if p.PeakRate > 0 {
-		m.arrivalCount = float64(p.PeakRate)*p.RoundDuration.Seconds() + ownDecoyCount
-		m.Speedup = max(minSpeedup, min(m.computeMaxSpeedup(1), 2*m.computeMaxSpeedup(m.writeCount)-1))
-		m.PacedSpeedup = m.Speedup
-		return m
-	}
-	m.arrivalCount, m.minListWriteCount = defaultArrivalCount+ownDecoyCount, max(1, defaultRosterSize/max(1, memberCount))
-	m.Speedup, m.PacedSpeedup = undeclaredSpeedup, undeclaredSpeedup
-	if 2*memberCount > defaultRosterSize {
-		m.Speedup = min(max(minSpeedup, m.computeMaxSpeedup(1)), undeclaredSpeedup)
-		if m.attemptCount < minPacedAttemptCount {
-			m.PacedSpeedup = m.Speedup
+	if m.arrivalCount = float64(p.PeakRate) * p.RoundDuration.Seconds(); p.PeakRate > 0 {
+		m.Speedup = min(m.computeMaxMean(1)/(m.arrivalCount+ownDecoyCount), 2*m.computeMaxMean(m.writeCount)/(m.arrivalCount+ownDecoyCount)-1)
+		m.PacedSpeedup = (m.Speedup*(m.arrivalCount+ownDecoyCount) - ownDecoyCount) / m.arrivalCount
+	} else {
+		m.arrivalCount, m.minListWriteCount = defaultArrivalCount, max(1, defaultRosterSize/max(1, memberCount))
+		m.Speedup, m.PacedSpeedup = undeclaredSpeedup, undeclaredSpeedup
+		if 2*memberCount > defaultRosterSize {
+			m.Speedup = min(m.computeMaxMean(1)/(m.arrivalCount+ownDecoyCount), undeclaredSpeedup)
+			m.PacedSpeedup = min((m.computeMaxMean(1)-ownDecoyCount)/m.arrivalCount, undeclaredSpeedup)
+		}
+		if m.attemptCount >= minPacedAttemptCount {
+			m.PacedSpeedup = max(m.PacedSpeedup, defaultPacedSpeedup)
 		}
 	}
+	m.Speedup, m.PacedSpeedup = max(minSpeedup, math.Floor(100*m.Speedup+1e-9)/100), max(minSpeedup, math.Floor(100*m.PacedSpeedup+1e-9)/100)
 	return m
 }
 
-// computeMaxSpeedup solves the inequality for L / a, and rounds down to a hundredth.
-func (m Margin) computeMaxSpeedup(listWriteCount float64) float64 {
+// computeMaxMean solves the inequality for L.
+func (m Margin) computeMaxMean(listWriteCount float64) float64 {
 	room := max(0, m.attemptCount-ColluderCount*m.writeCount-listCount*listWriteCount)
 	root := math.Sqrt(room+deviationCount*deviationCount/4) - deviationCount/2
-	return math.Floor(100*root*root/m.arrivalCount) / 100
+	return root * root
 }
 
 // countSpareAttempts returns the attempts that the single entries of roundCount rounds leave.
 func (m Margin) countSpareAttempts(roundCount float64) float64 {
-	mean := roundCount * m.arrivalCount
+	mean := roundCount * (m.arrivalCount + ownDecoyCount)
 	return m.attemptCount - mean - deviationCount*math.Sqrt(mean)
 }
 

@@ -21,9 +21,9 @@ func TestSpeedupFollowsTheTable(t *testing.T) {
 		speedup, pacedSpeedup           float64
 		colluderCount                   int
 	}{
-		{6000, 40, 200, 2.06, 2.06, 4}, {6000, 40, 240, 2.68, 2.68, 4}, {6000, 80, 200, 1.4, 1.4, 0},
+		{6000, 40, 200, 2.06, 2.12, 4}, {6000, 40, 240, 2.68, 2.79, 4}, {6000, 80, 200, 1.4, 1.4, 0},
 		// Without a peak rate: the default tables of all releases, and a table that an operator has enlarged.
-		{6000, 0, 200, 2.06, 2.2, 4}, {6000, 0, 170, 1.6, 2.2, 3}, {6000, 0, 160, 1.44, 1.44, 2}, {6000, 0, 80, 1.4, 1.4, 0},
+		{6000, 0, 200, 2.06, 2.12, 4}, {6000, 0, 170, 1.6, 2.12, 3}, {6000, 0, 160, 1.44, 1.47, 2}, {6000, 0, 80, 1.4, 1.4, 0},
 		{6000, 0, 720, 2.2, 2.2, 55}, {12, 0, 40, 2.2, 2.2, 0},
 	} {
 		m := computeMargin(test.memberCount, test.peakRate, test.capacity)

@@ -89,12 +89,11 @@ func restartRule(rule *release.Rule, tip ledger.Tip, queue []modelEntry) *releas
 
 // takeEntries splits queue into the entries that the member sends and those that wait.
 func (m releaseModel) takeEntries(rule *release.Rule, queue []modelEntry, roundsSinceReturn int) (sent []client.Entry, waiting []modelEntry) {
-	rule.ReleaseOldestFirst(func(yield func(*release.Position) bool) {
-		for index := range queue {
-			if !queue[index].isBatch && !m.holdsNewEntries && !yield(&queue[index].position) {
-				return
-			}
+	release.ReleaseOldestFirst(rule, queue, func(entry *modelEntry) *release.Position {
+		if entry.isBatch || m.holdsNewEntries {
+			return nil
 		}
+		return &entry.position
 	}, rule.HasExtraRelease(0))
 	extraCount := m.extraReleaseCount
 	if m.forgetDelay > 0 && roundsSinceReturn >= m.forgetDelay {

@@ -79,7 +79,9 @@ type Rule struct {
 	tip           ledger.Header
 	configuration *ledger.Configuration
 	margin        margin.Margin
-	roster        rosterBacklog
+	// extraRate is the member's part of extraReleaseRate.
+	extraRate float64
+	roster    rosterBacklog
 	// throttledCount counts blocks with a reduced allowance, less two for each other block.
 	throttledCount int
 }
@@ -99,6 +101,7 @@ func NewRule(state State, queued []Position, tip ledger.Tip) *Rule {
 func (r *Rule) setConfiguration(c *ledger.Configuration) {
 	if c != r.configuration {
 		r.configuration, r.margin = c, margin.Compute(c.Parameters, c.CountActiveMembers())
+		r.extraRate = min(1, extraReleaseRate/float64(c.CountActiveMembers()))
 	}
 }
 

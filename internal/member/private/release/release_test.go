@@ -10,7 +10,8 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-const testSpan = 206
+// testSpan is that under a gap. It is 206 otherwise.
+const testSpan = 212
 
 var testConfiguration = newConfiguration(6000)
 
@@ -111,8 +112,8 @@ func TestOrderOfTheBacklog(t *testing.T) {
 	}{
 		"short outage":             {8, 0, []interval{{100, 206}, {900, 1000}}},
 		"long outage":              {60, 0, []interval{{100, 153}, {6047, 6200}}},
-		"gap":                      {60, 2, []interval{{100, 306}}},
-		"gap after a long outage":  {400, 2, []interval{{100, 153}, {40047, 40200}}},
+		"gap":                      {60, 2, []interval{{100, 312}}},
+		"gap after a long outage":  {400, 2, []interval{{100, 156}, {40044, 40200}}},
 		"outage of a million days": {1 << 36, 0, []interval{{100, 153}, {100<<36 + 47, 100<<36 + 200}}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -185,13 +186,15 @@ func TestRestartHoldsTheTimeOfInheritedEntriesOnly(t *testing.T) {
 	}
 }
 
+func dereference(position **Position) *Position { return *position }
+
 func TestRenumberedRoundsHoldNoLaterTime(t *testing.T) {
 	d := newDriver()
 	d.StartRound(500)
 	d.runPause(1)
 	position := NewPosition(499, 0)
 	requireIntervals(t, d.startRound(), interval{100, 300})
-	d.ReleaseOldestFirst(slices.Values([]*Position{&position}), false)
+	ReleaseOldestFirst(d.Rule, []*Position{&position}, dereference, false)
 	testutil.RequireEqual(t, "position of an entry of the old numbering", position, 299)
 }
 
@@ -201,7 +204,7 @@ func TestReleaseOldestFirstKeepsTheCount(t *testing.T) {
 	d.startRound()
 	positions := []*Position{new(Position(2000)), new(Position(3000)), new(Position(4000)), new(Position(6150)), new(Position(6199))}
 	for _, hasExtra := range []bool{false, true} {
-		d.ReleaseOldestFirst(slices.Values(positions), hasExtra)
+		ReleaseOldestFirst(d.Rule, slices.Insert(slices.Clone(positions), 1, nil), dereference, hasExtra)
 		for index, position := range positions {
 			testutil.RequireEqual(t, fmt.Sprint("release of entry ", index), d.IsReleased(*position), index < 2 || hasExtra && index == 2)
 		}

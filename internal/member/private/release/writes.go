@@ -1,9 +1,6 @@
 package release
 
-import (
-	"iter"
-	"math"
-)
+import "math"
 
 // minSharedWriteCount is the number of writes from which one is reserved for lists, so
 // that a stream of single submissions cannot stop them.
@@ -23,23 +20,34 @@ func (r *Rule) DivideWrites(writeCount, singleCount, listCount int) (sentSingleC
 	return sentSingleCount, min(listCount, writeCount-sentSingleCount, r.margin.CountListWrites(roundCount))
 }
 
-// ReleaseOldestFirst exchanges the positions of a member's unsent single entries, which are in the order
-// of submission, until no held one precedes a released one. The round carries as many as before, and
-// none waits for an earlier one in its order. Call it after each StartRound that has a backlog.
+// ReleaseOldestFirst exchanges the positions of a member's single entries, which are in the order of submission,
+// until no held one precedes a released one. The round carries as many as before, and none waits for an earlier
+// one in its order. getPosition returns nil for an entry that is in flight. Call it after each StartRound that has a backlog.
 //
 // If hasExtra is set, it releases one more. See HasExtraRelease.
-func (r *Rule) ReleaseOldestFirst(positions iter.Seq[*Position], hasExtra bool) {
-	var held []*Position
-	for position := range positions {
-		if *position = min(*position, getRoundEnd(r.lastRound)-1); !r.IsReleased(*position) {
-			held = append(held, position)
-		} else if len(held) > 0 {
-			*held[0], *position = *position, *held[0]
-			held = append(held[1:], position)
+func ReleaseOldestFirst[T any](r *Rule, entries []T, getPosition func(*T) *Position, hasExtra bool) {
+	// firstHeld is nil, or the position of entries[firstHeldIndex].
+	var firstHeld *Position
+	firstHeldIndex, lastPosition := 0, getRoundEnd(r.lastRound)-1
+	for index := range entries {
+		position := getPosition(&entries[index])
+		if position == nil {
+			continue
+		}
+		*position = min(*position, lastPosition)
+		switch isHeld := r.held.hasPosition(*position); {
+		case isHeld && firstHeld == nil:
+			firstHeld, firstHeldIndex = position, index
+		case !isHeld && firstHeld != nil:
+			*firstHeld, *position = *position, *firstHeld
+			for firstHeld = nil; firstHeld == nil; firstHeld = getPosition(&entries[firstHeldIndex]) {
+				firstHeldIndex++
+			}
 		}
 	}
-	if taken := r.getLatest().taken; hasExtra && len(held) > 0 && len(taken) > 0 {
-		*held[0] = taken[len(taken)-1].end - 1
+	if hasExtra && firstHeld != nil && len(r.getLatest().taken) > 0 {
+		taken := r.getLatest().taken
+		*firstHeld = taken[len(taken)-1].end - 1
 	}
 }
 
@@ -51,7 +59,6 @@ const extraReleaseRate = meanActiveSources * maxDecoyRate / 2
 // HasExtraRelease reports whether the member has an extra release in the latest started round.
 // phase is a constant of the member, and uniform in [0, 1).
 func (r *Rule) HasExtraRelease(phase float64) bool {
-	rate := min(1, extraReleaseRate/float64(r.configuration.CountActiveMembers()))
-	_, fraction := math.Modf(phase + rate*float64(r.startedCount))
-	return fraction < rate
+	total := phase + r.extraRate*float64(r.startedCount)
+	return total-math.Floor(total) < r.extraRate
 }

@@ -95,17 +95,16 @@ func (s *sender) startRound(round uint64) {
 		}
 	}
 	if isNew || s.rule.HasBacklog() {
-		s.rule.ReleaseOldestFirst(s.queue.yieldUnsentPositions, isNew && s.rule.HasExtraRelease(s.extraPhase))
+		release.ReleaseOldestFirst(s.rule, s.queue.singles, getUnsentPosition, isNew && s.rule.HasExtraRelease(s.extraPhase))
 	}
 }
 
-// yieldUnsentPositions yields those of the single requests that only the release rule or their order can hold.
-func (q *queue) yieldUnsentPositions(yield func(*release.Position) bool) {
-	for _, r := range q.singles {
-		if r.stage == stageReady && !r.hasAttemptInFlight() && !yield(&r.position) {
-			return
-		}
+// getUnsentPosition returns nil unless only the release rule or its order can hold the request.
+func getUnsentPosition(element **request) *release.Position {
+	if r := *element; r.stage == stageReady && !r.hasAttemptInFlight() {
+		return &r.position
 	}
+	return nil
 }
 
 // isRequestReleased reports whether r may be sent in the planned round. A marker is never held: it depends on no
