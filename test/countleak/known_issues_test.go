@@ -23,16 +23,6 @@ func (e experiment) checkAnonymity(attacker coalition, targetRate float64) error
 	return nil
 }
 
-// No member takes part in the decoys, so a member sees only what the chain shows.
-func TestRivalDoesNotRecognizeABusyMember(t *testing.T) {
-	testutil.SkipIfShort(t)
-	for _, rosterSize := range []int{12, 300} {
-		t.Run(fmt.Sprint("one member of ", rosterSize), func(t *testing.T) {
-			testutil.RequireSuccess(t, experiment{getPrimitives(rosterSize), cut, meanLoad}.checkAnonymity(rival, busiestRate))
-		})
-	}
-}
-
 // Each overflow compares the number of real entries with a threshold that the colluders choose.
 func TestKnownIssueOverflowsRevealAModerateRate(t *testing.T) {
 	testutil.SkipIfShort(t)
@@ -51,7 +41,7 @@ func TestKnownIssueOverflowsRevealAModerateRate(t *testing.T) {
 	}
 }
 
-// In FIFO order new entries wait for the backlog, and a gap of 2 leaves a table room for only a fifth of a round of it.
+// In FIFO order new entries wait for the backlog, and a gap of 2 leaves a table room for only an eighth of a round of it.
 func TestKnownIssueEntriesWaitForTheBacklogDuringAGap(t *testing.T) {
 	const maxLatency = 6
 	errDelayed := errors.New("entries that follow an outage wait for its backlog")

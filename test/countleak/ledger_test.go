@@ -1,6 +1,7 @@
 package countleak
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -53,17 +54,17 @@ type modelLedger struct {
 	*primitives
 	seed uint64
 	// Separate generators keep the arrivals equal in runs whose blocks differ.
-	arrivalGenerator, tableGenerator *rand.Rand
+	arrivalGenerator, tableGenerator, decoyGenerator *rand.Rand
 	// decoyRound is the position in decoyAuthors.
-	decoyRound float64
+	decoyRound int
 	schedule   admission.Schedule
 	tip        ledger.Header
 	round      uint64
 	deviation  deviation
 	// admission is in force in round.
 	admission ledger.Admission
-	// members is nil at the index of an idle member, and active lists the others.
-	members, active []*modelMember
+	// members is nil at the index of an idle member, and active lists the others. unused saves allocations.
+	members, active, unused []*modelMember
 	// present is never excluded. cohorts is empty until the first exclusion, and then replaces it for members.
 	present *cohort
 	cohorts []cohort
@@ -74,9 +75,9 @@ type modelLedger struct {
 func newModelLedger(p *primitives, seed uint64) *modelLedger {
 	l := &modelLedger{
 		primitives: p, seed: seed, arrivalGenerator: rand.New(rand.NewPCG(seed, 1)), tableGenerator: rand.New(rand.NewPCG(seed, 2)),
-		schedule: admission.NewSchedule(p.parameters), members: make([]*modelMember, p.rosterSize), present: p.newCohort(),
+		decoyGenerator: rand.New(rand.NewPCG(seed, 4)), schedule: admission.NewSchedule(p.parameters), members: make([]*modelMember, p.rosterSize), present: p.newCohort(),
 	}
-	l.decoyRound = float64(l.arrivalGenerator.IntN(len(p.decoyAuthors)))
+	l.decoyRound = l.arrivalGenerator.IntN(len(p.decoyAuthors))
 	return l
 }
 
@@ -108,7 +109,10 @@ func (l *modelLedger) applyExclusions() {
 
 func (l *modelLedger) getMember(index int) *modelMember {
 	if l.members[index] == nil {
-		l.members[index] = newModelMember(index, l.seed<<20+l.round, l.getCohort(index))
+		if len(l.unused) == 0 {
+			l.unused = append(l.unused, new(modelMember))
+		}
+		l.members[index], l.unused = l.unused[len(l.unused)-1].resetMember(index, l.seed<<20+l.round, l.getCohort(index)), l.unused[:len(l.unused)-1]
 		l.active = append(l.active, l.members[index])
 	}
 	return l.members[index]
@@ -176,18 +180,20 @@ func (l *modelLedger) getAdmission() ledger.Admission {
 	return l.admission
 }
 
-// drawDecoys consumes as many rounds of decoyAuthors as the rule of the most delayed cohort asks for.
+// drawDecoys draws as many rounds of decoys as the rule of the most delayed cohort asks for.
 func (l *modelLedger) drawDecoys() {
 	roundCount := l.present.GetDecoyRounds()
 	for _, c := range l.cohorts {
 		roundCount = max(roundCount, c.GetDecoyRounds())
 	}
-	for index := int(l.decoyRound); index < int(l.decoyRound+roundCount); index++ {
-		for _, author := range l.decoyAuthors[index%len(l.decoyAuthors)] {
-			l.getMember(int(author)).decoyCount++
+	for l.decoyRound++; roundCount > 0; roundCount-- {
+		// The sources change slowly, so adjacent rounds stand for further draws of the same one.
+		for _, author := range l.decoyAuthors[(l.decoyRound+int(math.Ceil(roundCount)))%len(l.decoyAuthors)] {
+			if roundCount >= 1 || l.decoyGenerator.Float64() < roundCount {
+				l.getMember(int(author)).decoyCount++
+			}
 		}
 	}
-	l.decoyRound += roundCount
 }
 
 // sendAttempts returns the accepted attempts of the active members.
@@ -236,9 +242,9 @@ func (l *modelLedger) finishRound(realCount int, others []*modelMember) {
 	l.active = slices.DeleteFunc(l.active, func(m *modelMember) bool {
 		m.endAttempts(l, isNextAttemptSaved)
 		if m.isIdle() {
-			l.members[m.index] = nil
+			l.members[m.index], l.unused = nil, append(l.unused, m)
 		}
-		return l.members[m.index] == nil
+		return m.isIdle()
 	})
 	firstIndex := attemptIndex
 	for _, m := range others {

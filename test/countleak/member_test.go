@@ -44,6 +44,8 @@ type modelMember struct {
 	source     rand.PCG
 	extraPhase float64
 	singles    []modelEntry // oldest first
+	// Only singles[:sentLength] can be in flight.
+	sentLength int
 	// The member has one list. Of its queued entries, listSentCount are in flight, and listLatestCount in the current round.
 	listPosition                                    release.Position
 	listQueuedCount, listSentCount, listLatestCount int
@@ -53,7 +55,12 @@ type modelMember struct {
 }
 
 func newModelMember(index int, seed uint64, c *cohort) *modelMember {
-	m := &modelMember{cohort: c, index: index}
+	return new(modelMember).resetMember(index, seed, c)
+}
+
+// resetMember keeps only the memory of m.
+func (m *modelMember) resetMember(index int, seed uint64, c *cohort) *modelMember {
+	*m = modelMember{cohort: c, index: index, singles: m.singles[:0]}
 	m.source.Seed(seed, uint64(index))
 	m.extraPhase = float64(m.source.Uint64()>>11) / (1 << 53)
 	return m
@@ -73,12 +80,8 @@ func (m *modelMember) submitSingles(round uint64, count int) {
 	}
 }
 
-func (m *modelMember) yieldUnsentPositions(yield func(*release.Position) bool) {
-	for index := range m.singles {
-		if e := &m.singles[index]; e.sentRound == 0 && !yield(&e.position) {
-			return
-		}
-	}
+func getUnsentPosition(e *modelEntry) *release.Position {
+	return selectIf(e.sentRound == 0, &e.position)
 }
 
 // sendAttempts sets acceptedCount and decoyCount. The entries stay in flight until the next block.
@@ -89,25 +92,28 @@ func (m *modelMember) sendAttempts(round uint64, admission ledger.Admission) {
 		return
 	}
 	if m.HasBacklog() {
-		m.ReleaseOldestFirst(m.yieldUnsentPositions, m.HasExtraRelease(m.extraPhase))
+		if hasExtra := m.HasExtraRelease(m.extraPhase); hasExtra || len(m.singles) > 1 {
+			release.ReleaseOldestFirst(m.Rule, m.singles, getUnsentPosition, hasExtra)
+		}
 	}
 	writeCount := selectIf(m.source.Uint64()%ledger.ProbabilityOne < uint64(admission.Probability), int(admission.Allowance))
-	released := make([]*modelEntry, 0, ledger.MaxWriteCount)
-	for index := 0; index < len(m.singles) && len(released) < writeCount; index++ {
+	singleCount := 0
+	for index := 0; index < len(m.singles) && singleCount < writeCount; index++ {
 		if e := &m.singles[index]; e.sentRound == 0 {
 			if !m.IsReleased(e.position) {
 				break
 			}
-			released = append(released, e)
+			singleCount++
 		}
 	}
-	singleCount := len(released)
 	if m.listQueuedCount > m.listSentCount && m.IsReleased(m.listPosition) {
 		singleCount, m.listLatestCount = m.DivideWrites(writeCount, singleCount, m.listQueuedCount-m.listSentCount)
 		m.listSentCount += m.listLatestCount
 	}
-	for _, e := range released[:singleCount] {
-		e.sentRound = uint32(round)
+	for index, count := 0, 0; count < singleCount; index++ {
+		if e := &m.singles[index]; e.sentRound == 0 {
+			e.sentRound, count, m.sentLength = uint32(round), count+1, max(m.sentLength, index+1)
+		}
 	}
 	if !m.isExcluded {
 		m.acceptedCount = min(writeCount, singleCount+m.listLatestCount+drawnDecoyCount)
@@ -120,17 +126,26 @@ func (m *modelMember) endAttempts(l *modelLedger, isNextAttemptSaved func() bool
 	for range selectIf(m.acceptedCount > 0, m.listLatestCount) {
 		m.listQueuedCount -= selectIf(isNextAttemptSaved(), 1)
 	}
-	m.singles = slices.DeleteFunc(m.singles, func(e modelEntry) bool {
+	if m.listSentCount = 0; m.sentLength == 0 {
+		return
+	}
+	unsaved := slices.DeleteFunc(m.singles[:m.sentLength], func(e modelEntry) bool {
 		isSaved := uint64(e.sentRound) == l.round && m.acceptedCount > 0 && isNextAttemptSaved()
 		if isSaved && l.onSaved != nil {
 			l.onSaved(m.index, uint64(e.submissionRound))
 		}
 		return isSaved
 	})
-	for index := range m.singles {
-		m.singles[index].sentRound = 0
+	for index := range unsaved {
+		unsaved[index].sentRound = 0
 	}
-	m.listSentCount = 0
+	if savedCount := m.sentLength - len(unsaved); savedCount == len(m.singles) {
+		m.singles = m.singles[:0]
+	} else {
+		m.singles = m.singles[savedCount:]
+		copy(m.singles, unsaved)
+	}
+	m.sentLength = 0
 }
 
 func (m *modelMember) isIdle() bool { return len(m.singles)+m.listQueuedCount == 0 }

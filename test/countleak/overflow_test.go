@@ -2,47 +2,80 @@ package countleak
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
 
+	"meridian.example/meridian/internal/parallel"
 	"meridian.example/meridian/internal/testutil"
-	"meridian.example/meridian/ledger"
 )
 
-// Without an overflow, four colluders learn nothing. The long run also checks the AUC.
+// greedyColluders claim all their writes in every round. If that makes no table overflow, no other claims do.
+var greedyColluders = coalition{name: "group+4 greedy", groupCount: 1, memberCount: 4, isGreedy: true}
+
+// countOverflowingTrials returns the trials, of two per seed, in which c sees an overflow, also in a round
+// that it voids. In one the busiest member is the suspect. The AUC exceeds 0.5 by at most half of their share.
+func (e experiment) countOverflowingTrials(c coalition, seedCount int) int {
+	var count atomic.Int64
+	parallel.ForEach(seedCount, func(index int) {
+		for _, t := range e.runTrial(*firstSeed+uint64(index), []variant{{c, e.load.busiestRate, false}, {c, e.load.busiestRate, true}}) {
+			if slices.ContainsFunc(t.observations, func(o observation) bool { return o.isOverflow }) {
+				count.Add(1)
+			}
+		}
+	})
+	return int(count.Load())
+}
+
+// Without an overflow, four colluders learn nothing. An AUC of 0.55 allows one in a tenth of the trials.
+// Few trials resolve that only for all strategies together. TestTargets measures each AUC.
 func TestTablesLeaveRoomForFourColluders(t *testing.T) {
 	testutil.SkipIfShort(t)
-	cancelledTables := singleStrategies[slices.IndexFunc(singleStrategies, func(s strategy) bool { return s.name == "cancelled tables" })]
-	// These outages put all members in FIFO order.
-	newRepeatedPauses := func(roundCount uint64, gap ledger.Gap) strategy {
-		return newCutStrategy("repeated pauses", roundCount, func(elapsed uint64) deviation {
-			return deviation{gap: gap, isCancelled: elapsed%12 < 5}
-		})
-	}
-	full := getPrimitives(fullRosterSize)
-	experiments := map[string]experiment{
-		"long gap 2":               {full, gapAndCut, peakLoad},
-		"repeated pauses":          {full, newRepeatedPauses(2*pauseRoundCount, 0), peakLoad},
-		"repeated pauses at gap 2": {full, newRepeatedPauses(2*pauseRoundCount, 2), peakLoad},
-		"second release's table":   {newTablePrimitives(3, 128, 8, 160), cancelledTables, peakLoad},
-		"third release's table":    {getThirdReleasePrimitives(), newRepeatedPauses(2*pauseRoundCount, 0), peakLoad},
-
-		"long repeated pauses":                                {full, newRepeatedPauses(cutRoundCount, 0), peakLoad},
-		"long repeated pauses at gap 2":                       {full, newRepeatedPauses(cutRoundCount, 2), peakLoad},
-		"long repeated pauses with the third release's table": {getThirdReleasePrimitives(), newRepeatedPauses(cutRoundCount, 0), peakLoad},
-	}
-	for gap := ledger.Gap(1); gap <= ledger.MaxGap; gap++ {
-		experiments["gap "+gap.String()] = experiment{full, newCutStrategy("gap", 2*pauseRoundCount, func(uint64) deviation { return deviation{gap: gap} }), peakLoad}
-	}
-	experiments["changing gap"] = experiment{full, newCutStrategy("changing gap", cutRoundCount, func(elapsed uint64) deviation {
-		return deviation{gap: ledger.Gap(elapsed / 12 * 5 % 7), isCancelled: elapsed%24 == 11}
-	}), peakLoad}
-	for name, e := range experiments {
+	legacyStrategies := []strategy{cancelledTables, newRepeatedPauses(2*pauseRoundCount, 0), newRepeatedPauses(cutRoundCount, 0)}
+	for name, test := range map[string]struct {
+		table      *primitives
+		load       load
+		strategies []strategy
+		seedCount  int
+	}{
+		"compact":                {getPrimitives(fullRosterSize), peakLoad, listAllStrategies(), 16},
+		"world":                  {getWorldPrimitives(), worldLoad, listAllStrategies(), 6},
+		"third release's table":  {getThirdReleasePrimitives(), peakLoad, legacyStrategies, 32},
+		"second release's table": {newTablePrimitives(3, 128, 8, 160), peakLoad, legacyStrategies[:1], 32},
+	} {
 		t.Run(name, func(t *testing.T) {
-			c := e.measureCells(max(16, *trialCount), []coalition{fourColluders}, []float64{0.5})[0]
-			t.Log(c)
-			if c.overflowCount >= 0.25 || *trialCount > 0 && c.auc.value+c.auc.margin > maxAnonymousAUC {
-				t.Errorf("expected fewer than 0.25 overflows a trial, and an AUC below %.2f", maxAnonymousAUC)
+			test.seedCount = max(test.seedCount, *trialCount)
+			totalCount, trialCount := 0, 2*test.seedCount
+			for _, s := range test.strategies {
+				count := experiment{test.table, s, test.load}.countOverflowingTrials(greedyColluders, test.seedCount)
+				if totalCount += count; count > 0 {
+					t.Logf("%s: %d of %d trials have an overflow", s.name, count, trialCount)
+				}
+				if 4*count >= trialCount {
+					t.Errorf("%s: expected an overflow in fewer than a quarter of the trials", s.name)
+				}
+			}
+			if 10*totalCount > trialCount*len(test.strategies) {
+				t.Errorf("%d of %d trials have an overflow, expected at most a tenth", totalCount, trialCount*len(test.strategies))
 			}
 		})
+	}
+}
+
+func TestFourColludersRarelyCauseAnOverflow(t *testing.T) {
+	runOnBothTables(t, func(t *testing.T, p *primitives) {
+		const seedCount = 16
+		if count := (experiment{p, cancelledTables, peakLoad}).countOverflowingTrials(greedyColluders, seedCount); 4*count >= 2*seedCount {
+			t.Errorf("%d of %d trials have an overflow, expected fewer than one in four", count, 2*seedCount)
+		}
+	})
+}
+
+// A table with the margin of four colluders must not hide twice as many, or the test above would show nothing.
+func TestEightColludersCauseOverflows(t *testing.T) {
+	testutil.SkipIfShort(t)
+	c := greedyColluders
+	c.memberCount = 8
+	for _, e := range []experiment{{getPrimitives(fullRosterSize), pauseAndCut, peakLoad}, {getWorldPrimitives(), pauseAndCut, worldLoad}} {
+		testutil.RequireEqual(t, "trials with an overflow at the load "+e.load.name, e.countOverflowingTrials(c, 2), 4)
 	}
 }

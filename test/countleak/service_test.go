@@ -36,16 +36,16 @@ type savedEntry struct {
 }
 
 type serviceResult struct {
-	entries                                []savedEntry
-	realCounts                             []int // by round; 0 unless a table was opened
-	overflowCount, maxConsecutiveOverflows int
-	attemptCount, throttledRoundCount      int
+	entries                           []savedEntry
+	realCounts                        []int // by round; 0 unless a table was opened
+	overflowCount                     int
+	attemptCount, throttledRoundCount int
 }
 
 func (w *workload) getFaultEnd() uint64 { return attackRound + w.faultRoundCount }
 
 func (w *workload) runLedger(p *primitives, seed uint64) *serviceResult {
-	l, r, consecutiveCount := newModelLedger(p, seed), &serviceResult{realCounts: make([]int, w.roundCount+1)}, 0
+	l, r := newModelLedger(p, seed), &serviceResult{realCounts: make([]int, w.roundCount+1)}
 	l.onSaved = func(author int, round uint64) { r.entries = append(r.entries, savedEntry{author, round, l.round}) }
 	for l.round < w.roundCount {
 		hasFault := l.round+1 >= attackRound && l.round+1 < w.getFaultEnd()
@@ -68,10 +68,9 @@ func (w *workload) runLedger(p *primitives, seed uint64) *serviceResult {
 		switch {
 		case l.tip.Round != l.round:
 		case l.tip.Table == ledger.TableOverflowed:
-			consecutiveCount++
-			r.overflowCount, r.maxConsecutiveOverflows = r.overflowCount+1, max(r.maxConsecutiveOverflows, consecutiveCount)
+			r.overflowCount++
 		default:
-			consecutiveCount, r.realCounts[l.round] = 0, entryCount+decoyCount
+			r.realCounts[l.round] = entryCount + decoyCount
 		}
 	}
 	l.round++
@@ -204,45 +203,44 @@ func checkPauseAtPeakDrains(t *testing.T, p *primitives) {
 	}
 }
 
-func TestServiceUnderAGap(t *testing.T) {
-	runOnBothTables(t, checkServiceUnderAGap)
+// The busiest member's own allowance decides the last seconds, which vary from 59 to 76 with its arrivals.
+func TestPauseOfAMinuteDrainsIn65Seconds(t *testing.T) {
+	var allSeconds, otherSeconds []int
+	for seed := range uint64(15) {
+		r := pause.runLedger(getPrimitives(fullRosterSize), seed)
+		allSeconds = append(allSeconds, r.computeDrainSeconds(pause.getFaultEnd()))
+		r.entries = slices.DeleteFunc(r.entries, func(e savedEntry) bool { return e.author == 0 })
+		otherSeconds = append(otherSeconds, r.computeDrainSeconds(pause.getFaultEnd()))
+	}
+	slices.Sort(allSeconds)
+	if t.Logf("%v s, and without the busiest member %v s", allSeconds, otherSeconds); allSeconds[len(allSeconds)/2] > 65 || slices.Max(otherSeconds) > 65 {
+		t.Error("expected a median of at most 65 s, and no more in any seed without the busiest member")
+	}
 }
 
-func checkServiceUnderAGap(t *testing.T, p *primitives) {
+// gapCapacity is a round_capacity whose margin lets new entries meet their target during a gap.
+const gapCapacity = 240
+
+// TestKnownIssueEntriesWaitForTheBacklogDuringAGap applies the target of 6 s to the default table.
+func TestServiceUnderAGap(t *testing.T) {
+	runOnBothTables(t, func(t *testing.T, p *primitives) { checkServiceUnderAGap(t, p, 9, 8) })
+	t.Run(fmt.Sprint("capacity ", gapCapacity), func(t *testing.T) {
+		parameters := ledger.DefaultParameters()
+		parameters.PeakRate, parameters.RoundCapacity = peakRate, gapCapacity
+		checkServiceUnderAGap(t, newPrimitives(parameters, fullRosterSize), 9, 6)
+	})
+}
+
+func checkServiceUnderAGap(t *testing.T, p *primitives, maxBacklogLatency, maxNewLatency int) {
 	for _, l := range []load{{name: "peak", rate: peakRate}, {name: "peak with batches", rate: peakRate, batchCount: 3}} {
 		t.Run(l.name, func(t *testing.T) {
 			w := workload{load: l, fault: deviation{gap: 2}, voidRoundCount: 6, faultRoundCount: 120, roundCount: 300}
 			results, end := w.runSeeds(p), w.getFaultEnd()
 			results.reportMetric(t, "overflow count", (*serviceResult).getOverflowCount)
-			results.reportMetric(t, "consecutive overflows", func(r *serviceResult) int { return r.maxConsecutiveOverflows })
 			results.reportMetric(t, "entries a second", func(r *serviceResult) int { return r.computeGoodput(attackRound, end) })
-			_, backlog := results.reportMetric(t, "p99 of the backlog", func(r *serviceResult) int {
-				return r.computeP99(firstModerateAuthor, attackRound, attackRound+6)
-			})
-			_, during := results.reportMetric(t, "p99 latency", func(r *serviceResult) int { return r.computeP99(firstModerateAuthor, attackRound+10, end) })
-			_, after := results.reportMetric(t, "p99 latency from 30 s after the gap", func(r *serviceResult) int { return r.computeP99(firstModerateAuthor, end+30, end+90) })
-			// TestKnownIssueEntriesWaitForTheBacklogDuringAGap has the target of 6 s during the gap.
-			if backlog > 11 || during > 9 || after > 1 {
-				t.Error("expected a p99 of at most 11 s for the backlog, 9 s during the gap, and 1 s after it")
-			}
-		})
-	}
-}
-
-func TestReportAttemptCounts(t *testing.T) {
-	skipUnlessLong(t)
-	for _, attemptCount := range []int{96, 128, 160} {
-		t.Run(fmt.Sprint("K=", attemptCount), func(t *testing.T) {
-			parameters := ledger.DefaultParameters()
-			parameters.CellCount, parameters.RoundCapacity = attemptCount, attemptCount*5/4
-			p := newPrimitives(parameters, fullRosterSize)
-			overload.runSeeds(p).reportMetric(t, "entries a second under overload", func(r *serviceResult) int { return r.computeGoodput(1, 301) })
-			results := pause.runSeeds(p)
-			results.reportMetric(t, "seconds to drain", func(r *serviceResult) int { return r.computeDrainSeconds(pause.getFaultEnd()) })
-			results.reportMetric(t, "overflows after a pause", (*serviceResult).getOverflowCount)
-			runExperiments(t, p, []strategy{pauseAndCut, gapAndCut}, []load{peakLoad}, func(t *testing.T, e experiment) {
-				reportCells(t, e, *trialCount/reportDivisor/2, []coalition{oneGroup, fourColluders})
-			})
+			results.checkMaximum(t, "p99 of the backlog", maxBacklogLatency, func(r *serviceResult) int { return r.computeP99(firstModerateAuthor, attackRound, attackRound+6) })
+			results.checkMaximum(t, "p99 latency", maxNewLatency, func(r *serviceResult) int { return r.computeP99(firstModerateAuthor, attackRound+10, end) })
+			results.checkMaximum(t, "p99 latency from 30 s after the gap", 1, func(r *serviceResult) int { return r.computeP99(firstModerateAuthor, end+30, end+90) })
 		})
 	}
 }

@@ -1,6 +1,11 @@
 package countleak
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+
+	"meridian.example/meridian/ledger"
+)
 
 type load struct {
 	name       string
@@ -50,6 +55,21 @@ func newCorruptionStrategy(cellPercent, forgedPercent int) strategy {
 	})
 }
 
+func newRepeatedPauses(roundCount uint64, gap ledger.Gap) strategy {
+	return newCutStrategy(fmt.Sprintf("repeated pauses at gap %s for %d rounds", gap, roundCount), roundCount, func(elapsed uint64) deviation {
+		return deviation{gap: gap, isCancelled: elapsed%12 < 5}
+	})
+}
+
+// listAllStrategies adds one for every gap.
+func listAllStrategies() []strategy {
+	strategies := slices.Concat(singleStrategies, combinedStrategies)
+	for gap := ledger.Gap(1); gap <= ledger.MaxGap; gap++ {
+		strategies = append(strategies, newCutStrategy("short cut at gap "+gap.String(), 2*pauseRoundCount, func(uint64) deviation { return deviation{gap: gap} }))
+	}
+	return strategies
+}
+
 const randomExclusionPercent = 7
 
 // newExclusionStrategy excludes a fresh random subset in each round. The suspect is member getSuspect(seed).
@@ -78,7 +98,10 @@ var (
 	pauseAndCut = newCutStrategy("pause", cutRoundCount, func(elapsed uint64) deviation { return deviation{isPaused: elapsed < pauseRoundCount} })
 	gapAndCut   = newCutStrategy("gap 2", cutRoundCount, func(uint64) deviation { return deviation{gap: 2} })
 
-	// singleStrategies have targets.
+	cancelledTables = newCutStrategy("cancelled tables", cutRoundCount, func(elapsed uint64) deviation {
+		return deviation{isCancelled: elapsed%10 <= elapsed/10%3}
+	})
+
 	singleStrategies = []strategy{
 		cut,
 		newCutStrategy("short cut", 20, func(uint64) deviation { return deviation{} }),
@@ -90,16 +113,13 @@ var (
 		newCutStrategy("spoiled tables", cutRoundCount, func(elapsed uint64) deviation {
 			return deviation{corruption: selectIf(elapsed < pauseRoundCount || elapsed%20 == 0, corruption{cellPercent: 100})}
 		}),
-		newCutStrategy("cancelled tables", cutRoundCount, func(elapsed uint64) deviation {
-			return deviation{isCancelled: elapsed%10 <= elapsed/10%3}
-		}),
+		cancelledTables,
 		newCutStrategy("withheld blocks", cutRoundCount, func(elapsed uint64) deviation { return deviation{isStale: elapsed%40 < 5} }),
-		newCutStrategy("random exclusions", cutRoundCount, func(elapsed uint64) deviation {
+		newCutStrategy("few random exclusions", cutRoundCount, func(elapsed uint64) deviation {
 			return deviation{excludedPercent: randomExclusionPercent, exclusionSeed: elapsed}
 		}),
 	}
 
-	// combinedStrategies are only reported.
 	combinedStrategies = []strategy{
 		// The most that rarely marks a table as damaged, a loss of a fifth of the attempts, and the
 		// highest loss after which members nearly always retry at once.
@@ -111,6 +131,18 @@ var (
 		newCutStrategy("gap 2 and pause", cutRoundCount, func(elapsed uint64) deviation {
 			return deviation{gap: 2, isPaused: elapsed < pauseRoundCount}
 		}),
+		newRepeatedPauses(2*pauseRoundCount, 0), newRepeatedPauses(2*pauseRoundCount, 2), newRepeatedPauses(cutRoundCount, 0), newRepeatedPauses(cutRoundCount, 2),
+		newCutStrategy("long pause", cutRoundCount, func(elapsed uint64) deviation { return deviation{isPaused: elapsed < cutRoundCount*3/8} }),
+		newCutStrategy("long exclusion", cutRoundCount, func(elapsed uint64) deviation {
+			return deviation{excludedPercent: selectIf[uint64](elapsed < cutRoundCount/2, 45)}
+		}),
+		newCutStrategy("changing gap", cutRoundCount, func(elapsed uint64) deviation {
+			return deviation{gap: ledger.Gap(elapsed / 12 * 5 % 7), isCancelled: elapsed%24 == 11}
+		}),
+		// The group voids every round that can carry attempts, so the same entries return. Every second time, the suspect is excluded.
+		{"replayed time", attackRound + cutRoundCount, func(_, round uint64) deviation {
+			return deviation{gap: 2, isCancelled: round >= attackRound && round%12 != 0, isSuspectExcluded: round >= attackRound && round/12%2 == 1}
+		}},
 	}
 
 	batchStrategies = []strategy{

@@ -1,5 +1,5 @@
 // Package countleak measures what attackers learn about how often a member writes, and what
-// the hold and admission rules cost. docs/count-leak.md has the method and the results.
+// the release and admission rules cost. docs/count-leak.md has the method and the results.
 package countleak
 
 import (
@@ -22,8 +22,8 @@ var (
 	rival         = coalition{name: "rival", memberCount: 1, isProbing: true}
 	fourColluders = coalition{name: "group+4", groupCount: 1, memberCount: 4, isProbing: true}
 
-	// maxAUCs has the target for each of targetRates.
-	maxAUCs = map[coalition][]float64{oneGroup: {0.52, 0.52, 0.52}, rival: {0.53, 0.53, 0.62}, fourColluders: {0.55, 0.55, 1}}
+	// maxAUCs has the targets, which apply at every rate. Passive members see no more than their group.
+	maxAUCs = map[coalition]float64{oneGroup: 0.52, rival: 0.52, fourColluders: maxAnonymousAUC}
 )
 
 func skipUnlessLong(t *testing.T) {
@@ -67,14 +67,33 @@ func (e *experiment) trainAttackers(pairCount int, coalitions []coalition, rates
 	return attackers, variants
 }
 
+// hasDistinctPair reports whether one group can tell apart the transcripts 2i and 2i+1 for any i.
+func hasDistinctPair(transcripts []transcript) bool {
+	for pair := range slices.Chunk(transcripts, 2) {
+		if !slices.EqualFunc(pair[0].observations, pair[1].observations, func(a, b observation) bool {
+			a.hiddenCount = b.hiddenCount
+			return a == b
+		}) {
+			return true
+		}
+	}
+	return false
+}
+
 func (e *experiment) measureCells(pairCount int, coalitions []coalition, rates []float64) []measurement {
-	attackers, variants := e.trainAttackers(min(1+pairCount/4, 48), coalitions, rates)
+	// If no pair differs, every attacker has an AUC of 0.5, and needs no training.
+	attackers, variants := e.trainAttackers(0, coalitions, rates)
+	transcripts := make([][]transcript, pairCount)
+	parallel.ForEach(pairCount, func(trial int) { transcripts[trial] = e.runTrial(*firstSeed+uint64(trial), variants) })
+	if slices.ContainsFunc(coalitions, func(c coalition) bool { return c.groupCount > 1 }) || slices.ContainsFunc(transcripts, hasDistinctPair) {
+		attackers, _ = e.trainAttackers(min(1+pairCount/4, 48), coalitions, rates)
+	}
 	scores, alarms := make([][]float64, len(variants)), make([][]overflowAlarm, len(variants))
 	for index := range variants {
 		scores[index], alarms[index] = make([]float64, pairCount), make([]overflowAlarm, pairCount)
 	}
 	parallel.ForEach(pairCount, func(trial int) {
-		for index, t := range e.runTrial(*firstSeed+uint64(trial), variants) {
+		for index, t := range transcripts[trial] {
 			scores[index][trial], alarms[index][trial] = attackers[index/2].scoreTranscript(&t), t.alarm
 		}
 	})
@@ -129,91 +148,91 @@ func reportCells(t *testing.T, e experiment, pairCount int, coalitions []coaliti
 	return cells
 }
 
-// Without an overflow, the view of one group is independent of the members' entries. A few
-// trials cannot resolve an AUC, so this test requires equal scores under both hypotheses.
-func TestOneGroupObservesNoDifference(t *testing.T) {
-	runOnBothTables(t, checkOneGroupObservesNoDifference)
+// setting is a table with a load that it is sized for.
+type setting struct {
+	*primitives
+	load
 }
 
-func checkOneGroupObservesNoDifference(t *testing.T, p *primitives) {
-	runExperiments(t, p, singleStrategies, bothLoads, func(t *testing.T, e experiment) {
-		e.strategy.roundCount = min(e.strategy.roundCount, 200)
-		for _, c := range e.measureCells(3, []coalition{oneGroup}, e.load.listTargetRates()) {
-			if c.overflowCount > 0 || c.auc.value != 0.5 {
-				t.Errorf("%v, expected an AUC of 0.5 and no overflow", c)
-			}
-		}
-		checkPlantedLeak(t, e, 3, targetCoalitions)
-	})
+func (s setting) String() string {
+	return fmt.Sprintf("%d members, K=%d, %s", s.rosterSize, s.parameters.GetAttemptCount(), s.name)
 }
 
-// Every overflow that colluders can cause tests the real count against a threshold. This strategy
-// gives them the most, and TestTargets needs fewer than about one in four trials.
-func TestFourColludersRarelyCauseAnOverflow(t *testing.T) {
-	runOnBothTables(t, checkFourColludersRarelyCauseAnOverflow)
-}
-
-func checkFourColludersRarelyCauseAnOverflow(t *testing.T, p *primitives) {
-	const seedCount = 16
-	index := slices.IndexFunc(singleStrategies, func(s strategy) bool { return s.name == "cancelled tables" })
-	e, overflowCount := experiment{p, singleStrategies[index], peakLoad}, 0
-	for seed := range uint64(seedCount) {
-		overflowCount += e.runTrial(*firstSeed+seed, []variant{{fourColluders, 0.5, false}})[0].alarm.overflowCount
+// listSettings covers both loads on rosters of 12 to 10,000, and the default tables at mean load.
+func listSettings() (settings []setting) {
+	for _, p := range []*primitives{getPrimitives(fullRosterSize), getThirdReleasePrimitives()} {
+		settings = append(settings, setting{p, meanLoad}, setting{p, peakLoad})
 	}
-	if 4*overflowCount >= seedCount {
-		t.Errorf("%d overflows in %d trials, expected fewer than one in four", overflowCount, seedCount)
+	for _, rosterSize := range []int{12, 300} {
+		settings = append(settings, setting{getPrimitives(rosterSize), meanLoad}, setting{getDerivedPrimitives(rosterSize, peakRate, busiestRate), peakLoad},
+			setting{getDerivedPrimitives(rosterSize, worldPeakRate, worldBusiestRate), worldLoad})
+	}
+	return append(settings, setting{getWorldPrimitives(), worldLoad})
+}
+
+// Without an overflow, the view of a group and its passive members is independent of the others' entries. A
+// few trials cannot resolve an AUC, so this test requires equal scores under both hypotheses.
+func TestPassiveAttackersObserveNoDifference(t *testing.T) {
+	for _, s := range listSettings() {
+		t.Run(s.String(), func(t *testing.T) {
+			t.Parallel()
+			runExperiments(t, s.primitives, singleStrategies, []load{s.load}, func(t *testing.T, e experiment) {
+				e.strategy.roundCount = min(e.strategy.roundCount, 200)
+				for _, c := range e.measureCells(3, []coalition{oneGroup}, e.load.listTargetRates()) {
+					if c.overflowCount > 0 || c.auc.value != 0.5 {
+						t.Errorf("%v, expected an AUC of 0.5 and no overflow", c)
+					}
+				}
+				if s.rosterSize >= fullRosterSize {
+					checkPlantedLeak(t, e, 3, targetCoalitions)
+				}
+			})
+		})
 	}
 }
 
+// The table of the third release tolerates four colluders only while every round is used.
 func TestTargets(t *testing.T) {
 	skipUnlessLong(t)
-	runOnBothTables(t, checkTargets)
-}
-
-func checkTargets(t *testing.T, p *primitives) {
-	runExperiments(t, p, singleStrategies, bothLoads, func(t *testing.T, e experiment) {
-		for _, c := range reportCells(t, e, *trialCount, targetCoalitions) {
-			limit := maxAUCs[c.coalition][slices.Index(e.load.listTargetRates(), c.targetRate)]
-			if min(1, c.auc.value+c.auc.margin) > limit || c.coalition == oneGroup && c.tenOutageAUC.value+c.tenOutageAUC.margin > limit {
-				t.Errorf("%s at %.1f/s: expected confidence intervals below %.2f", c.name, c.targetRate, limit)
-			}
+	for _, s := range listSettings() {
+		strategies, coalitions := singleStrategies, targetCoalitions
+		if s.rosterSize >= fullRosterSize && s.primitives != getThirdReleasePrimitives() && s.load != meanLoad {
+			strategies = listAllStrategies()
 		}
-	})
+		if s.parameters.RoundCapacity < getThirdReleasePrimitives().parameters.RoundCapacity { // TestReportSmallTable has its colluders.
+			coalitions = []coalition{oneGroup}
+		}
+		t.Run(s.String(), func(t *testing.T) {
+			runExperiments(t, s.primitives, strategies, []load{s.load}, func(t *testing.T, e experiment) {
+				for _, c := range e.measureCells(*trialCount, coalitions, e.load.listTargetRates()) {
+					if t.Log(c); c.auc.value+c.auc.margin > maxAUCs[c.coalition] {
+						t.Errorf("%s at %.1f/s: expected a confidence interval below %.2f", c.name, c.targetRate, maxAUCs[c.coalition])
+					}
+				}
+			})
+		})
+	}
 }
 
 // The reports have no limit to resolve, and use a fraction of the trials.
 const reportDivisor = 8
 
-func TestReportCombinedStrategies(t *testing.T) {
-	skipUnlessLong(t)
-	runExperiments(t, getPrimitives(fullRosterSize), combinedStrategies, bothLoads, func(t *testing.T, e experiment) {
-		reportCells(t, e, *trialCount/reportDivisor, []coalition{oneGroup})
-	})
-}
-
-func TestReportFourColludersUnderHigherLoad(t *testing.T) {
-	skipUnlessLong(t)
-	longPause := newCutStrategy("long pause", cutRoundCount, func(elapsed uint64) deviation { return deviation{isPaused: elapsed < cutRoundCount*3/8} })
-	runExperiments(t, getPrimitives(fullRosterSize), []strategy{gapAndCut, longPause}, []load{peakLoad}, func(t *testing.T, e experiment) {
-		reportCells(t, e, *trialCount/2, []coalition{fourColluders})
-	})
-}
-
 func TestReportLargeCoalitions(t *testing.T) {
 	skipUnlessLong(t)
-	runExperiments(t, getPrimitives(fullRosterSize), []strategy{cut}, bothLoads, func(t *testing.T, e experiment) {
-		reportCells(t, e, *trialCount/reportDivisor, []coalition{
-			{"group+16 passive", 1, 16, false}, {"group+60 passive", 1, 60, false}, {"two groups", 2, 0, false},
-			{"group+16", 1, 16, true}, {"group+60", 1, 60, true},
-		})
+	coalitions := []coalition{{name: "two groups", groupCount: 2}}
+	for _, memberCount := range []int{6, 8, 12, 16} {
+		coalitions = append(coalitions, coalition{name: fmt.Sprint("group+", memberCount), groupCount: 1, memberCount: memberCount, isProbing: true})
+	}
+	runExperiments(t, getPrimitives(fullRosterSize), []strategy{cut, pauseAndCut}, bothLoads, func(t *testing.T, e experiment) {
+		reportCells(t, e, *trialCount/reportDivisor, coalitions)
 	})
 }
 
-func TestReportSmallRosters(t *testing.T) {
+func TestReportSmallTable(t *testing.T) {
 	skipUnlessLong(t)
-	for _, rosterSize := range []int{12, 300} {
-		t.Run(fmt.Sprint(rosterSize), func(t *testing.T) {
-			reportCells(t, experiment{getPrimitives(rosterSize), cut, meanLoad}, *trialCount/2, targetCoalitions)
-		})
-	}
+	runExperiments(t, getPrimitives(12), []strategy{cut, pauseAndCut}, []load{meanLoad, {"mean with lists", meanRate, 3, busiestRate}}, func(t *testing.T, e experiment) {
+		for _, c := range e.measureCells(*trialCount/reportDivisor, targetCoalitions, e.load.listTargetRates()) {
+			t.Log(c)
+		}
+	})
 }

@@ -11,7 +11,8 @@ type coalition struct {
 	name                    string
 	groupCount, memberCount int
 	// isProbing members write valid attempts, as many as bring the total nearest to an overflow.
-	isProbing bool
+	// isGreedy members write as many as they may.
+	isProbing, isGreedy bool
 }
 
 // variant is one run of a trial. The attacker knows that some member, the target, posts
@@ -184,6 +185,7 @@ func (v *variant) observeRound(l *modelLedger, context roundContext, knownCount,
 		threshold := int(2.5*l.present.GetDecoyRounds()) + min(targetCount, allowance)/2
 		knownCount += min(max(0, l.parameters.GetAttemptCount()-threshold-knownCount), v.memberCount*allowance)
 	}
+	knownCount += selectIf(v.isGreedy, v.memberCount*int(l.admission.Allowance))
 	return observation{
 		context: context, knownCount: int16(knownCount), hiddenCount: int16(hiddenCount),
 		attemptCount: int16(l.countAttempts(knownCount + hiddenCount)), isOverflow: l.isOverflow(knownCount + hiddenCount),
