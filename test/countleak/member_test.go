@@ -91,16 +91,19 @@ func (m *modelMember) sendAttempts(round uint64, admission ledger.Admission) {
 	if m.isCut || admission.Allowance == 0 {
 		return
 	}
+	extraIndex := len(m.singles)
 	if m.HasBacklog() {
 		if hasExtra := m.HasExtraRelease(m.extraPhase); hasExtra || len(m.singles) > 1 {
-			release.ReleaseOldestFirst(m.Rule, m.singles, getUnsentPosition, hasExtra)
+			if index := release.ReleaseOldestFirst(m.Rule, m.singles, getUnsentPosition); hasExtra {
+				extraIndex = index
+			}
 		}
 	}
 	writeCount := selectIf(m.source.Uint64()%ledger.ProbabilityOne < uint64(admission.Probability), int(admission.Allowance))
 	singleCount := 0
 	for index := 0; index < len(m.singles) && singleCount < writeCount; index++ {
 		if e := &m.singles[index]; e.sentRound == 0 {
-			if !m.IsReleased(e.position) {
+			if index != extraIndex && !m.IsReleased(e.position) {
 				break
 			}
 			singleCount++

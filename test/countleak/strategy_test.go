@@ -17,6 +17,7 @@ type load struct {
 
 var (
 	meanLoad, peakLoad = load{"mean", meanRate, 0, busiestRate}, load{"peak", peakRate, 3, busiestRate}
+	meanLoadWithLists  = load{"mean with lists", meanRate, 3, busiestRate}
 	worldLoad          = load{"world", worldPeakRate, 3, worldBusiestRate}
 )
 
@@ -59,6 +60,15 @@ func newRepeatedPauses(roundCount uint64, gap ledger.Gap) strategy {
 	return newCutStrategy(fmt.Sprintf("repeated pauses at gap %s for %d rounds", gap, roundCount), roundCount, func(elapsed uint64) deviation {
 		return deviation{gap: gap, isCancelled: elapsed%12 < 5}
 	})
+}
+
+// newReplayStrategy voids every round that can carry attempts, so the same entries return, and lets the next one
+// have a block. Every second time, the suspect is excluded.
+func newReplayStrategy(gap ledger.Gap) strategy {
+	period := 4 * gap.GetMaxDistance()
+	return strategy{"replayed time at gap " + gap.String(), attackRound + 2*cutRoundCount, func(_, round uint64) deviation {
+		return deviation{gap: gap, isCancelled: round >= attackRound && round%period != 0, isSuspectExcluded: round >= attackRound && round/period%2 == 1}
+	}}
 }
 
 // listAllStrategies adds one for every gap.
@@ -139,10 +149,7 @@ var (
 		newCutStrategy("changing gap", cutRoundCount, func(elapsed uint64) deviation {
 			return deviation{gap: ledger.Gap(elapsed / 12 * 5 % 7), isCancelled: elapsed%24 == 11}
 		}),
-		// The group voids every round that can carry attempts, so the same entries return. Every second time, the suspect is excluded.
-		{"replayed time", attackRound + cutRoundCount, func(_, round uint64) deviation {
-			return deviation{gap: 2, isCancelled: round >= attackRound && round%12 != 0, isSuspectExcluded: round >= attackRound && round/12%2 == 1}
-		}},
+		newReplayStrategy(0), newReplayStrategy(2),
 	}
 
 	batchStrategies = []strategy{

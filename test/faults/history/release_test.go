@@ -89,12 +89,15 @@ func restartRule(rule *release.Rule, tip ledger.Tip, queue []modelEntry) *releas
 
 // takeEntries splits queue into the entries that the member sends and those that wait.
 func (m releaseModel) takeEntries(rule *release.Rule, queue []modelEntry, roundsSinceReturn int) (sent []client.Entry, waiting []modelEntry) {
-	release.ReleaseOldestFirst(rule, queue, func(entry *modelEntry) *release.Position {
+	extraIndex := release.ReleaseOldestFirst(rule, queue, func(entry *modelEntry) *release.Position {
 		if entry.isBatch || m.holdsNewEntries {
 			return nil
 		}
 		return &entry.position
-	}, rule.HasExtraRelease(0))
+	})
+	if !rule.HasExtraRelease(0) {
+		extraIndex = len(queue)
+	}
 	extraCount := m.extraReleaseCount
 	if m.forgetDelay > 0 && roundsSinceReturn >= m.forgetDelay {
 		extraCount = ledger.DefaultWriteCount
@@ -104,7 +107,7 @@ func (m releaseModel) takeEntries(rule *release.Rule, queue []modelEntry, rounds
 		batchLimit = 1
 	}
 	for index, entry := range queue {
-		if len(sent) == ledger.DefaultWriteCount || entry.isBatch && batchLimit == 0 || index >= extraCount && !rule.IsReleased(entry.position) {
+		if len(sent) == ledger.DefaultWriteCount || entry.isBatch && batchLimit == 0 || index >= extraCount && index != extraIndex && !rule.IsReleased(entry.position) {
 			waiting = append(waiting, entry)
 			continue
 		}

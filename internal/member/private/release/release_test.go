@@ -194,7 +194,7 @@ func TestRenumberedRoundsHoldNoLaterTime(t *testing.T) {
 	d.runPause(1)
 	position := NewPosition(499, 0)
 	requireIntervals(t, d.startRound(), interval{100, 300})
-	ReleaseOldestFirst(d.Rule, []*Position{&position}, dereference, false)
+	ReleaseOldestFirst(d.Rule, []*Position{&position}, dereference)
 	testutil.RequireEqual(t, "position of an entry of the old numbering", position, 299)
 }
 
@@ -203,15 +203,10 @@ func TestReleaseOldestFirstKeepsTheCount(t *testing.T) {
 	d.runPause(60)
 	d.startRound()
 	positions := []*Position{new(Position(2000)), new(Position(3000)), new(Position(4000)), new(Position(6150)), new(Position(6199))}
-	for _, hasExtra := range []bool{false, true} {
-		ReleaseOldestFirst(d.Rule, slices.Insert(slices.Clone(positions), 1, nil), dereference, hasExtra)
-		for index, position := range positions {
-			testutil.RequireEqual(t, fmt.Sprint("release of entry ", index), d.IsReleased(*position), index < 2 || hasExtra && index == 2)
-		}
+	testutil.RequireEqual(t, "index of the first held entry", ReleaseOldestFirst(d.Rule, slices.Insert(slices.Clone(positions), 1, nil), dereference), 3)
+	for index, position := range positions {
+		testutil.RequireEqual(t, fmt.Sprint("release of entry ", index), d.IsReleased(*position), index < 2)
 	}
-	d.header.Round++
-	d.observeBlock(ParticipationMissed)
-	testutil.RequireEqual(t, "extra release after a lost round", d.IsReleased(*positions[2]), false)
 }
 
 func TestRosterHasTwoAndAHalfExtraReleasesPerRound(t *testing.T) {

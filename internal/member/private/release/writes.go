@@ -24,11 +24,11 @@ func (r *Rule) DivideWrites(writeCount, singleCount, listCount int) (sentSingleC
 // until no held one precedes a released one. The round carries as many as before, and none waits for an earlier
 // one in its order. getPosition returns nil for an entry that is in flight. Call it after each StartRound that has a backlog.
 //
-// If hasExtra is set, it releases one more. See HasExtraRelease.
-func ReleaseOldestFirst[T any](r *Rule, entries []T, getPosition func(*T) *Position, hasExtra bool) {
+// It returns the index of the first held entry, or len(entries).
+func ReleaseOldestFirst[T any](r *Rule, entries []T, getPosition func(*T) *Position) int {
 	// firstHeld is nil, or the position of entries[firstHeldIndex].
 	var firstHeld *Position
-	firstHeldIndex, lastPosition := 0, getRoundEnd(r.lastRound)-1
+	firstHeldIndex, lastPosition := len(entries), getRoundEnd(r.lastRound)-1
 	for index := range entries {
 		position := getPosition(&entries[index])
 		if position == nil {
@@ -45,10 +45,7 @@ func ReleaseOldestFirst[T any](r *Rule, entries []T, getPosition func(*T) *Posit
 			}
 		}
 	}
-	if hasExtra && firstHeld != nil && len(r.getLatest().taken) > 0 {
-		taken := r.getLatest().taken
-		*firstHeld = taken[len(taken)-1].end - 1
-	}
+	return firstHeldIndex
 }
 
 // extraReleaseRate is the number of held entries that the whole roster releases per round whatever their
@@ -56,7 +53,8 @@ func ReleaseOldestFirst[T any](r *Rule, entries []T, getPosition func(*T) *Posit
 // not wait as long as their outage. On a large one, few members have a held entry to release.
 const extraReleaseRate = meanActiveSources * maxDecoyRate / 2
 
-// HasExtraRelease reports whether the member has an extra release in the latest started round.
+// HasExtraRelease reports whether the member may send its first held entry in the latest started round. That entry
+// keeps its position: otherwise each void round would add to the entries of a time that the next one takes again.
 // phase is a constant of the member, and uniform in [0, 1).
 func (r *Rule) HasExtraRelease(phase float64) bool {
 	total := phase + r.extraRate*float64(r.startedCount)

@@ -22,6 +22,8 @@ type roundPlan struct {
 	// Write i is usable if writeDraws[i] < Admission.Probability.
 	writeDraws []uint32
 	decoyCount int
+	// extraRequest is nil, or a held request that the round may carry.
+	extraRequest *request
 	// newestRecord is the latest single record that was queued during the round. isFull means that
 	// repacking has left one waiting.
 	newestRecord *request

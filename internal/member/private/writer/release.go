@@ -94,8 +94,10 @@ func (s *sender) startRound(round uint64) {
 			s.plan.decoyCount = s.decoys.DrawCount(s.view.Tip.Configuration.CountActiveMembers(), s.rule.GetDecoyRounds())
 		}
 	}
-	if isNew || s.rule.HasBacklog() {
-		release.ReleaseOldestFirst(s.rule, s.queue.singles, getUnsentPosition, isNew && s.rule.HasExtraRelease(s.extraPhase))
+	if s.plan.extraRequest = nil; isNew || s.rule.HasBacklog() {
+		if index := release.ReleaseOldestFirst(s.rule, s.queue.singles, getUnsentPosition); index < len(s.queue.singles) && s.rule.HasExtraRelease(s.extraPhase) {
+			s.plan.extraRequest = s.queue.singles[index]
+		}
 	}
 }
 
@@ -110,7 +112,7 @@ func getUnsentPosition(element **request) *release.Position {
 // isRequestReleased reports whether r may be sent in the planned round. A marker is never held: it depends on no
 // submission, and all of them wait for it.
 func (s *sender) isRequestReleased(r *request) bool {
-	return r.stage == stageReady && (r.kind == outbox.KindMarker || !s.isMarkerMissing && s.rule.IsReleased(r.position))
+	return r.stage == stageReady && (r.kind == outbox.KindMarker || !s.isMarkerMissing && (s.rule.IsReleased(r.position) || r == s.plan.extraRequest))
 }
 
 // isPackReleased reports whether the unsent entries of p may be sent in the planned round.

@@ -277,3 +277,25 @@ func TestBlocksThatTrailTheirHeadersReleaseNoBurst(t *testing.T) {
 		t.Errorf("%d entries in two rounds, expected at most 8: 2.4 rounds of the backlog, and the extra releases", count)
 	}
 }
+
+// If each lost round left one more entry released, a group could raise the count to K in steps of one.
+func TestExtraReleasesOfLostRoundsDoNotAccumulate(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	h.runRounds(1)
+	h.skipRounds(100, true)
+	h.submitUnorderedEntries("held", 20)
+	h.skipRounds(100, true)
+	h.runRounds(1)
+	for range 30 {
+		if entries := h.sendRound(); len(entries) > 1 {
+			t.Fatalf("round %d has %d entries, expected at most one extra release", h.view.NextRound-1, len(entries))
+		}
+		h.excludedRounds = append(h.excludedRounds, h.view.NextRound-1)
+		h.appendBlock(h.view.NextRound - 1)
+		h.advanceWriter()
+	}
+	if count := h.runRounds(10); count < 5 || count > 7 {
+		t.Errorf("%d entries in 10 rounds, expected the 6 extra releases of a roster of four", count)
+	}
+}
