@@ -50,7 +50,7 @@ type Parameters struct {
 }
 
 // DefaultParameters returns the parameters for 6,000 members and 40 entries a
-// second. Below 200 members, call WithRosterSize on the result.
+// second.
 func DefaultParameters() Parameters {
 	return Parameters{
 		RoundDuration:      time.Second,
@@ -62,8 +62,8 @@ func DefaultParameters() Parameters {
 	}.WithRosterSize(6000)
 }
 
-// WithRosterSize returns p with the default table and capacity for memberCount active
-// members. A small roster gets less, because every block costs its members the whole capacity.
+// WithRosterSize returns p with a table in proportion to memberCount active members. Below 200 members it
+// is cheap enough for a development cluster, and has no margin against members that provoke overflows.
 func (p Parameters) WithRosterSize(memberCount int) Parameters {
 	p.ProjectionCount = 3
 	switch {

@@ -132,7 +132,7 @@ func TestChangeThatExceedsCapacitySaysSo(parent *testing.T) {
 	}
 	t.runCommand("change submit faster.json %s", online)
 	t.expectText(t.standardError.String(), warnings...)
-	t.expectText(t.runCommand("change propose slower.json --round-duration 600ms --json %s", online), `"capacity_risks":[]`)
+	t.expectText(t.runCommand("change propose slower.json --round-duration 600ms --projection-count 2 --cell-count 181 --round-capacity 80 --json %s", online), `"capacity_risks":[]`)
 }
 
 func TestChangeSubmitMergesSignaturesAndRetries(parent *testing.T) {

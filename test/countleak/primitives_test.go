@@ -54,7 +54,7 @@ func newPrimitives(parameters ledger.Parameters, rosterSize int) *primitives {
 }
 
 var getPrimitives = memoizeFunction(func(rosterSize int) *primitives {
-	return newPrimitives(ledger.DefaultParameters().WithRosterSize(rosterSize), rosterSize)
+	return newPrimitives(sizing.WithDefaultTable(ledger.DefaultParameters(), rosterSize), rosterSize)
 })
 
 // getDerivedPrimitives has the round and the table that operators get for a peak and a busiest member, per second.

@@ -164,7 +164,7 @@ func listSettings() (settings []setting) {
 		settings = append(settings, setting{p, meanLoad}, setting{p, peakLoad})
 	}
 	for _, rosterSize := range []int{12, 300} {
-		settings = append(settings, setting{getPrimitives(rosterSize), meanLoad}, setting{getDerivedPrimitives(rosterSize, peakRate, busiestRate), peakLoad},
+		settings = append(settings, setting{getPrimitives(rosterSize), meanLoadWithLists}, setting{getDerivedPrimitives(rosterSize, peakRate, busiestRate), peakLoad},
 			setting{getDerivedPrimitives(rosterSize, worldPeakRate, worldBusiestRate), worldLoad})
 	}
 	return append(settings, setting{getWorldPrimitives(), worldLoad})
@@ -195,16 +195,13 @@ func TestPassiveAttackersObserveNoDifference(t *testing.T) {
 func TestTargets(t *testing.T) {
 	skipUnlessLong(t)
 	for _, s := range listSettings() {
-		strategies, coalitions := singleStrategies, targetCoalitions
+		strategies := singleStrategies
 		if s.rosterSize >= fullRosterSize && s.primitives != getThirdReleasePrimitives() && s.load != meanLoad {
 			strategies = listAllStrategies()
 		}
-		if s.parameters.RoundCapacity < getThirdReleasePrimitives().parameters.RoundCapacity { // TestReportSmallTable has its colluders.
-			coalitions = []coalition{oneGroup}
-		}
 		t.Run(s.String(), func(t *testing.T) {
 			runExperiments(t, s.primitives, strategies, []load{s.load}, func(t *testing.T, e experiment) {
-				for _, c := range e.measureCells(*trialCount, coalitions, e.load.listTargetRates()) {
+				for _, c := range e.measureCells(*trialCount, targetCoalitions, e.load.listTargetRates()) {
 					if t.Log(c); c.auc.value+c.auc.margin > maxAUCs[c.coalition] {
 						t.Errorf("%s at %.1f/s: expected a confidence interval below %.2f", c.name, c.targetRate, maxAUCs[c.coalition])
 					}
@@ -225,14 +222,5 @@ func TestReportLargeCoalitions(t *testing.T) {
 	}
 	runExperiments(t, getPrimitives(fullRosterSize), []strategy{cut, pauseAndCut}, bothLoads, func(t *testing.T, e experiment) {
 		reportCells(t, e, *trialCount/reportDivisor, coalitions)
-	})
-}
-
-func TestReportSmallTable(t *testing.T) {
-	skipUnlessLong(t)
-	runExperiments(t, getPrimitives(12), []strategy{cut, pauseAndCut}, []load{meanLoad, {"mean with lists", meanRate, 3, busiestRate}}, func(t *testing.T, e experiment) {
-		for _, c := range e.measureCells(*trialCount/reportDivisor, targetCoalitions, e.load.listTargetRates()) {
-			t.Log(c)
-		}
 	})
 }

@@ -126,7 +126,8 @@ func (d *deployment) createGenesis(organizations []string, roundDuration time.Du
 			d.copyFile(organization+"/"+filepath.Base(path), "coordinator/"+organization+"-"+filepath.Base(path))
 		}
 	}
-	d.runCommand("genesis create --name freight --round-duration %v coordinator", roundDuration)
+	// The table is smaller than the default, so that many deployments can run at once.
+	d.runCommand("genesis create --name freight --round-duration %v --cell-count 16 --round-capacity 21 coordinator", roundDuration)
 	var genesis struct {
 		LedgerID string `json:"ledger_id"`
 	}

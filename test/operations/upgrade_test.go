@@ -14,6 +14,7 @@ import (
 
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/disclosure"
+	"meridian.example/meridian/internal/protocol/sizing"
 	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/ledger"
 )
@@ -191,7 +192,7 @@ func (r release) checkUpgrade(t *testing.T) {
 	if r.hasLargeTable {
 		d.applyChange("")
 	}
-	if actual, limit := d.getBlock(d.getHeight()).EntryCount, ledger.DefaultParameters().WithRosterSize(len(foundingMemberNames)).GetAttemptCount(); actual > limit {
+	if actual, limit := d.getBlock(d.getHeight()).EntryCount, sizing.WithDefaultTable(ledger.DefaultParameters(), len(foundingMemberNames)).GetAttemptCount(); actual > limit {
 		t.Errorf("a block after a change without flags has %d entries, expected at most the default of %d", actual, limit)
 	}
 	for _, name := range foundingMemberNames {

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"meridian.example/meridian/internal/protocol/sizing"
 	"meridian.example/meridian/ledger"
 )
 
@@ -22,7 +23,7 @@ func CreateGenesis(name string, startTime time.Time, overrideParameters Paramete
 		return nil, fmt.Errorf("found operator files for %q and group files for %q, expected one of each for %d groups",
 			operatorNames, groupNames, ledger.GroupCount)
 	}
-	parameters, err := overrideParameters(ledger.DefaultParameters().WithRosterSize(len(byRole[RoleMember])))
+	parameters, err := overrideParameters(sizing.WithDefaultTable(ledger.DefaultParameters(), len(byRole[RoleMember])))
 	if err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"meridian.example/meridian/internal/protocol/sizing"
 	"meridian.example/meridian/ledger"
 )
 
@@ -48,8 +49,8 @@ func (p *Proposal) BuildChange(state State) (*ledger.Change, error) {
 		}
 	}
 	parameters, err := p.OverrideParameters(base.Parameters)
-	if err == nil && isDefaultTable(parameters, base.CountActiveMembers()) {
-		parameters, err = p.OverrideParameters(base.Parameters.WithRosterSize(activeCount))
+	if err == nil && sizing.HasDefaultTable(parameters, base.CountActiveMembers()) {
+		parameters, err = p.OverrideParameters(sizing.WithDefaultTable(base.Parameters, activeCount))
 	}
 	if err == nil && parameters.CellCount != base.Parameters.CellCount {
 		err = parameters.CheckNewCellCount()
@@ -58,13 +59,6 @@ func (p *Proposal) BuildChange(state State) (*ledger.Change, error) {
 		change.Parameters = &parameters
 	}
 	return change, err
-}
-
-// isDefaultTable also recognizes the defaults of earlier releases. A table for a declared load is none.
-func isDefaultTable(p ledger.Parameters, memberCount int) bool {
-	table, preferred := [3]int{p.ProjectionCount, p.CellCount, p.RoundCapacity}, p.WithRosterSize(memberCount)
-	isLargeRoster := preferred.RoundCapacity == ledger.DefaultParameters().RoundCapacity
-	return p.PeakRate == 0 && (p == preferred || table == [3]int{2, 181, 80} || isLargeRoster && (table == [3]int{3, 128, 160} || table == [3]int{3, 128, 170}))
 }
 
 func findPendingMembers(c *ledger.Configuration, names []string) (indices []uint32, err error) {
