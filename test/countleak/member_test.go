@@ -94,7 +94,7 @@ func (m *modelMember) sendAttempts(round uint64, admission ledger.Admission) {
 	extraIndex := len(m.singles)
 	if m.HasBacklog() {
 		if hasExtra := m.HasExtraRelease(m.extraPhase); hasExtra || len(m.singles) > 1 {
-			if index := release.ReleaseOldestFirst(m.Rule, m.singles, getUnsentPosition); hasExtra {
+			if index := release.ExchangePositions(m.Rule, m.singles, getUnsentPosition); hasExtra {
 				extraIndex = index
 			}
 		}

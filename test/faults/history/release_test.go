@@ -89,7 +89,7 @@ func restartRule(rule *release.Rule, tip ledger.Tip, queue []modelEntry) *releas
 
 // takeEntries splits queue into the entries that the member sends and those that wait.
 func (m releaseModel) takeEntries(rule *release.Rule, queue []modelEntry, roundsSinceReturn int) (sent []client.Entry, waiting []modelEntry) {
-	extraIndex := release.ReleaseOldestFirst(rule, queue, func(entry *modelEntry) *release.Position {
+	extraIndex := release.ExchangePositions(rule, queue, func(entry *modelEntry) *release.Position {
 		if entry.isBatch || m.holdsNewEntries {
 			return nil
 		}

@@ -239,7 +239,7 @@ func (r *Rule) ObserveBlock(header *ledger.Header, c *ledger.Configuration, part
 
 // IsReleased reports whether an entry with position may be sent in the latest started round.
 func (r *Rule) IsReleased(position Position) bool {
-	// A later position follows a step of the clock or a renumbering. ReleaseOldestFirst replaces it.
+	// A later position follows a step of the clock or a renumbering. ExchangePositions replaces it.
 	return !r.held.hasPosition(min(position, getRoundEnd(r.lastRound)-1))
 }
 

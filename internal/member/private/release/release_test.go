@@ -194,16 +194,16 @@ func TestRenumberedRoundsHoldNoLaterTime(t *testing.T) {
 	d.runPause(1)
 	position := NewPosition(499, 0)
 	requireIntervals(t, d.startRound(), interval{100, 300})
-	ReleaseOldestFirst(d.Rule, []*Position{&position}, dereference)
+	ExchangePositions(d.Rule, []*Position{&position}, dereference)
 	testutil.RequireEqual(t, "position of an entry of the old numbering", position, 299)
 }
 
-func TestReleaseOldestFirstKeepsTheCount(t *testing.T) {
+func TestExchangePositionsKeepsTheCount(t *testing.T) {
 	d := newDriver()
 	d.runPause(60)
 	d.startRound()
 	positions := []*Position{new(Position(2000)), new(Position(3000)), new(Position(4000)), new(Position(6150)), new(Position(6199))}
-	testutil.RequireEqual(t, "index of the first held entry", ReleaseOldestFirst(d.Rule, slices.Insert(slices.Clone(positions), 1, nil), dereference), 3)
+	testutil.RequireEqual(t, "index of the first held entry", ExchangePositions(d.Rule, slices.Insert(slices.Clone(positions), 1, nil), dereference), 3)
 	for index, position := range positions {
 		testutil.RequireEqual(t, fmt.Sprint("release of entry ", index), d.IsReleased(*position), index < 2)
 	}

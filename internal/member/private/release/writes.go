@@ -20,12 +20,12 @@ func (r *Rule) DivideWrites(writeCount, singleCount, listCount int) (sentSingleC
 	return sentSingleCount, min(listCount, writeCount-sentSingleCount, r.margin.CountListWrites(roundCount))
 }
 
-// ReleaseOldestFirst exchanges the positions of a member's single entries, which are in the order of submission,
+// ExchangePositions swaps the positions of a member's single entries, which are in the order of submission,
 // until no held one precedes a released one. The round carries as many as before, and none waits for an earlier
 // one in its order. getPosition returns nil for an entry that is in flight. Call it after each StartRound that has a backlog.
 //
 // It returns the index of the first held entry, or len(entries).
-func ReleaseOldestFirst[T any](r *Rule, entries []T, getPosition func(*T) *Position) int {
+func ExchangePositions[T any](r *Rule, entries []T, getPosition func(*T) *Position) int {
 	// firstHeld is nil, or the position of entries[firstHeldIndex].
 	var firstHeld *Position
 	firstHeldIndex, lastPosition := len(entries), getRoundEnd(r.lastRound)-1

@@ -95,7 +95,7 @@ func (s *sender) startRound(round uint64) {
 		}
 	}
 	if s.plan.extraRequest = nil; isNew || s.rule.HasBacklog() {
-		if index := release.ReleaseOldestFirst(s.rule, s.queue.singles, getUnsentPosition); index < len(s.queue.singles) && s.rule.HasExtraRelease(s.extraPhase) {
+		if index := release.ExchangePositions(s.rule, s.queue.singles, getUnsentPosition); index < len(s.queue.singles) && s.rule.HasExtraRelease(s.extraPhase) {
 			s.plan.extraRequest = s.queue.singles[index]
 		}
 	}
