@@ -163,9 +163,16 @@ const (
 	batchEntryCount  = 1000
 )
 
-// refillBatches keeps batchCount members posting batches without a break.
-func (l *modelLedger) refillBatches(batchCount int) {
-	for index := range batchCount {
+// submitLists keeps c.batchCount members posting lists without a break. With a listInterval, new members post them
+// at that interval instead, and as many run at a time while each has the full allowance.
+func (l *modelLedger) submitLists(c load) {
+	if c.listInterval > 0 {
+		if l.round%c.listInterval == 0 {
+			l.getMember((firstBatchAuthor+int(l.round/c.listInterval))%l.rosterSize).submitList(l.round, c.batchCount*int(c.listInterval)*l.parameters.WriteCount)
+		}
+		return
+	}
+	for index := range c.batchCount {
 		if m := l.getMember((firstBatchAuthor + index) % l.rosterSize); m.listQueuedCount < l.parameters.WriteCount {
 			m.submitList(l.round, batchEntryCount)
 		}

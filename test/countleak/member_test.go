@@ -109,7 +109,7 @@ func (m *modelMember) sendAttempts(round uint64, admission ledger.Admission) {
 			singleCount++
 		}
 	}
-	if m.listQueuedCount > m.listSentCount && m.IsReleased(m.listPosition) {
+	if m.listQueuedCount > m.listSentCount && m.IsListReleased(m.listPosition) {
 		singleCount, m.listLatestCount = m.DivideWrites(writeCount, singleCount, m.listQueuedCount-m.listSentCount)
 		m.listSentCount += m.listLatestCount
 	}

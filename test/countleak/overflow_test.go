@@ -39,6 +39,7 @@ func TestTablesLeaveRoomForFourColluders(t *testing.T) {
 	}{
 		"compact":                {getPrimitives(fullRosterSize), peakLoad, listAllStrategies(), 16},
 		"world":                  {getWorldPrimitives(), worldLoad, listAllStrategies(), 6},
+		"arriving lists":         {getPrimitives(fullRosterSize), arrivingListsLoad, slices.Concat(singleStrategies, combinedStrategies), 8},
 		"pilot":                  {getPrimitives(12), meanLoadWithLists, listAllStrategies(), 8},
 		"third release's table":  {getThirdReleasePrimitives(), peakLoad, legacyStrategies, 32},
 		"second release's table": {newTablePrimitives(3, 128, 8, 160), peakLoad, legacyStrategies[:1], 32},

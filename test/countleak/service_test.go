@@ -55,7 +55,7 @@ func (w *workload) runLedger(p *primitives, seed uint64) *serviceResult {
 		for index := range selectIf(l.round == attackRound, w.burstMemberCount) {
 			l.getMember(p.rosterSize-1-index).submitSingles(l.round, w.burstSize)
 		}
-		l.refillBatches(w.batchCount)
+		l.submitLists(w.load)
 		if !isUsed {
 			continue
 		}

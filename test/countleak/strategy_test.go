@@ -12,13 +12,15 @@ type load struct {
 	rate       float64
 	batchCount int
 	// busiestRate is the part of rate that an attacker's target can have.
-	busiestRate float64
+	busiestRate  float64
+	listInterval uint64
 }
 
 var (
-	meanLoad, peakLoad = load{"mean", meanRate, 0, busiestRate}, load{"peak", peakRate, 3, busiestRate}
-	meanLoadWithLists  = load{"mean with lists", meanRate, 3, busiestRate}
-	worldLoad          = load{"world", worldPeakRate, 3, worldBusiestRate}
+	meanLoad, peakLoad = load{"mean", meanRate, 0, busiestRate, 0}, load{"peak", peakRate, 3, busiestRate, 0}
+	arrivingListsLoad  = load{"peak with arriving lists", peakRate, 3, busiestRate, 10}
+	meanLoadWithLists  = load{"mean with lists", meanRate, 3, busiestRate, 0}
+	worldLoad          = load{"world", worldPeakRate, 3, worldBusiestRate, 0}
 )
 
 // listTargetRates returns the rates of a quiet member, a moderate one and the busiest.

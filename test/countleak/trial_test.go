@@ -128,7 +128,7 @@ func (e *experiment) runSharedLedger(seed uint64, runs []variantRun) (diverged [
 		d := e.strategy.getDeviation(seed, l.round+1)
 		isUsed := l.startRound(d)
 		l.submitArrivals(e.load.rate-e.load.busiestRate, 1)
-		l.refillBatches(e.load.batchCount)
+		l.submitLists(e.load)
 		for _, t := range targets {
 			t.submitArrivals(e, l.round)
 		}

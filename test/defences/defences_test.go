@@ -145,11 +145,12 @@ var removals = []removal{
 
 	// The release rule.
 	newRemoval("lost rounds return no time", releasePackage, "TestTablesHoldFourColluders", releasePackage+"/release.go", "if isStarted && hasTable && participation == ParticipationAccepted {", "if isStarted {"),
-	newRemoval("backlog is released at once", releasePackage, "TestTablesHoldFourColluders", releasePackage+"/release.go", "span, taken := r.getSpan(),", "span, taken := 1000*r.getSpan(),"),
-	newRemoval("span grows with the backlog", releasePackage, "TestVoidRoundsNeverWidenTheSpan", releasePackage+"/release.go", "span, taken := r.getSpan(),", "span, taken := r.getSpan()+r.held.computeLength()/100000,"),
+	newRemoval("backlog is released at once", releasePackage, "TestTablesHoldFourColluders", releasePackage+"/release.go", "span := r.getSpan()", "span := 1000*r.getSpan()"),
+	newRemoval("span grows with the backlog", releasePackage, "TestVoidRoundsNeverWidenTheSpan", releasePackage+"/release.go", "span := r.getSpan()", "span := r.getSpan()+r.held.computeLength()/100000"),
 	newRemoval("retries leave the backlog its room", releasePackage, "TestTablesHoldFourColluders", releasePackage+"/release.go", "min(spare, maxDamagedSpare)", "min(spare, 1000)"),
 	newRemoval("backlog resumes as the damage ends", releasePackage, "TestTablesHoldFourColluders", releasePackage+"/release.go", "hasExcess := r.", "hasExcess := false && r."),
 	newRemoval("backlog resumes as throttling ends", releasePackage, "TestTablesHoldFourColluders", releasePackage+"/release.go", "max(r.throttledCount-2, 0)", "0"),
+	newRemoval("lists start regardless of their writes", releasePackage, "TestVoidRoundsAccumulateNoLists", releasePackage+"/release.go", "positionsPerRound*started.listWriteCount", "1000*started.listWriteCount"),
 	newRemoval("lists ignore the backlog", releasePackage, "TestTablesHoldFourColluders", releasePackage+"/writes.go", "CountListWrites(roundCount)", "CountListWrites(0)"),
 	newRemoval("lists ignore a reduced allowance", releasePackage, "TestTablesHoldFourColluders", releasePackage+"/writes.go", "r.throttledCount > maxBriefThrottle", "false"),
 }

@@ -126,8 +126,11 @@ func (d *deployment) createGenesis(organizations []string, roundDuration time.Du
 			d.copyFile(organization+"/"+filepath.Base(path), "coordinator/"+organization+"-"+filepath.Base(path))
 		}
 	}
-	// The table is smaller than the default, so that many deployments can run at once.
-	d.runCommand("genesis create --name freight --round-duration %v --cell-count 16 --round-capacity 21 coordinator", roundDuration)
+	tableFlags := "" // An earlier release gets its default table.
+	if d.executable == executable {
+		tableFlags = "--cell-count 16 --round-capacity 21" // Many deployments run at once.
+	}
+	d.runCommand("genesis create --name freight --round-duration %v %s coordinator", roundDuration, tableFlags)
 	var genesis struct {
 		LedgerID string `json:"ledger_id"`
 	}

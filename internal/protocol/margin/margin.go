@@ -20,6 +20,8 @@ const ColluderCount = 4
 const (
 	listCount      = 3
 	deviationCount = 4
+	// catchUpFactor is how many more lists run at a time while delayed ones catch up.
+	catchUpFactor = 1.5
 	// ownDecoyCount is the mean number of entries per round that members send to blur the count.
 	ownDecoyCount = 2.5
 	// minSpeedup applies to a table without a margin, whose backlog must still drain.
@@ -83,11 +85,13 @@ func (m Margin) countSpareAttempts(roundCount float64) float64 {
 }
 
 // CountListWrites returns the writes of each list in a table that carries roundCount rounds of single entries.
+// Without a backlog that is more than W, so that delayed lists catch up.
 func (m Margin) CountListWrites(roundCount float64) int {
+	count := max(m.minListWriteCount, int((m.countSpareAttempts(roundCount)-ColluderCount*m.writeCount)/(catchUpFactor*listCount)))
 	if roundCount <= 1 {
-		return ledger.MaxWriteCount
+		return max(count, int(math.Ceil(catchUpFactor*m.writeCount)))
 	}
-	return max(m.minListWriteCount, int((m.countSpareAttempts(roundCount)-ColluderCount*m.writeCount)/listCount))
+	return count
 }
 
 // CountToleratedColluders returns how many members can claim all their writes at the peak rate

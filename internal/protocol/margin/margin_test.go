@@ -37,8 +37,8 @@ func TestListsGetTheRoomThatSingleEntriesLeave(t *testing.T) {
 	m := computeMargin(6000, 40, 200)
 	for roundCount := 1.01; roundCount <= m.Speedup; roundCount += 0.01 {
 		mean, writeCount := roundCount*42.5, m.CountListWrites(roundCount)
-		if spareCount := 160 - 32 - mean - 4*math.Sqrt(mean) - 3*float64(writeCount); spareCount < 0 || spareCount >= 3 {
-			t.Errorf("%d writes beside %.2f rounds leave %.1f attempts, expected 0 to 3", writeCount, roundCount, spareCount)
+		if spareCount := 160 - 32 - mean - 4*math.Sqrt(mean) - 4.5*float64(writeCount); spareCount < 0 && writeCount > 1 || spareCount >= 4.5 {
+			t.Errorf("%d writes beside %.2f rounds leave %.1f attempts, expected 0 to 4.5", writeCount, roundCount, spareCount)
 		}
 	}
 	for memberCount, expected := range map[int]int{12: 500, 1500: 4, 6000: 1} {

@@ -4,16 +4,22 @@ import (
 	"flag"
 	"math/rand/v2"
 	"testing"
+
+	"meridian.example/meridian/ledger"
 )
 
 var outageSeedCount = flag.Uint64("outage-seeds", 100, "number of seeds of TestRepeatedOutagesConform")
 
-// Four outages of 20 rounds end at returnRound, and their backlog lasts about 60 rounds. No new entry waits for it.
+// Four outages of 20 rounds end at returnRound, and their backlog lasts about 60 rounds. No new entry waits for it,
+// except the lists of a large roster.
 func TestOverheldAllowsNoDelayAfterRepeatedOutages(t *testing.T) {
 	const returnRound = modelOutageRound + 4*22 - 2
-	for name, test := range map[string]struct{ arrivalCount, delayRounds int }{
-		"single entries": {4, 0}, "delayed single entries": {4, 12},
-		"batch": {modelBacklogSize, 0}, "delayed batch": {modelBacklogSize, 12},
+	for name, test := range map[string]struct {
+		arrivalCount, delayRounds int
+		genesis                   *ledger.Genesis
+	}{
+		"single entries": {4, 0, largeGenesis}, "delayed single entries": {4, 12, largeGenesis},
+		"batch": {modelBacklogSize, 0, modelGenesis}, "delayed batch": {modelBacklogSize, 12, modelGenesis},
 	} {
 		report := releaseModel{
 			isPause: true, firstDelayedRound: returnRound, delayRounds: test.delayRounds,
@@ -21,7 +27,7 @@ func TestOverheldAllowsNoDelayAfterRepeatedOutages(t *testing.T) {
 				return modelOutageRound <= round && round < returnRound && (round-modelOutageRound)%22 < 20
 			},
 			countArrivals: func(round int) int { return map[int]int{returnRound + 5: test.arrivalCount}[round] },
-		}.checkHistory(largeGenesis)
+		}.checkHistory(test.genesis)
 		if count := report.ViolationCounts[RuleOverheld]; (count > 0) != (test.delayRounds > 0) {
 			t.Errorf("%s: %d violations of %s with delayRounds = %d", name, count, RuleOverheld, test.delayRounds)
 		}

@@ -1,6 +1,8 @@
 package history
 
 import (
+	"cmp"
+	"math"
 	"math/bits"
 	"slices"
 	"sort"
@@ -30,7 +32,8 @@ const (
 // checkFullSpeedRelease requires that a member uses its whole allowance for entries that
 // it may not hold. Its cases are the blocks for which the member had such an entry.
 func (t *timeline) checkFullSpeedRelease(backlogSteps []backlogStep) {
-	readyCounts, batchLimits, caseNumber := t.countReadyEntries(backlogSteps), t.listBatchLimits(), 0
+	batchLimits := t.listBatchLimits()
+	readyCounts, caseNumber := t.countReadyEntries(backlogSteps, batchLimits), 0
 	var shortfalls []int // case numbers
 	tombstoneCounts := t.listTombstoneCounts()
 	for index, s := range t.steps {
@@ -104,7 +107,7 @@ func (t *timeline) listBatchLimits() []int {
 		if index > 0 && s.round > t.steps[index-1].round+1 {
 			backlog += float64(s.round - t.steps[index-1].round + maxAdmissionDelay)
 		}
-		limits[index] = ledger.MaxWriteCount
+		limits[index] = math.MaxInt
 		if backlog > 0 || throttledCounts[index] > maxBriefThrottle {
 			limits[index] = t.getMargin(s).CountListWrites(t.getMargin(s).PacedSpeedup)
 		}
@@ -119,13 +122,26 @@ func (t *timeline) listBatchLimits() []int {
 	return limits
 }
 
+// mayDelayList reports whether lists may have started slower than single entries while r was queued.
+func (t *timeline) mayDelayList(r *request, batchLimits []int) bool {
+	first, end := t.findStepAfter(t.getRound(r.StartTime)-sendDelay), t.findStepAfter(int(t.blocks[r.first.height].Round))
+	for index := min(first, end); index < end; index++ {
+		s := t.steps[index]
+		if float64(batchLimits[index]) < t.getMargin(s).Speedup*float64(t.getConfiguration(s.height).Parameters.WriteCount) {
+			return true
+		}
+	}
+	return false
+}
+
 // readyCount counts the entries of single submissions and of batches.
 type readyCount struct{ singleCount, batchCount int }
 
 // countReadyEntries returns, for each step, the number of entries that were queued and
 // that neither the release rule nor another request of their queues can have blocked.
-func (t *timeline) countReadyEntries(backlogSteps []backlogStep) []readyCount {
+func (t *timeline) countReadyEntries(backlogSteps []backlogStep, batchLimits []int) []readyCount {
 	readyCounts, exchangeRounds := make([]readyCount, len(t.steps)), t.computeExchangeRounds(backlogSteps)
+	firstRounds := map[int64]int{} // by batch
 	// These describe the latest saved request of each queue.
 	tailRounds, tailReleaseRounds := map[queueID]int{}, map[queueID]int{}
 	saved := slices.DeleteFunc(slices.Clone(t.ownRequests), func(r *request) bool { return !r.isSaved })
@@ -137,6 +153,10 @@ func (t *timeline) countReadyEntries(backlogSteps []backlogStep) []readyCount {
 		releaseRound, isSingle := exchangeRounds[r]
 		if !isSingle || r.batch != 0 {
 			releaseRound = max(releaseRound, computeReleaseRound(backlogSteps, t.getRound(r.StartTime), t.getQueuedRound(r), savedRound))
+		}
+		if r.batch != 0 && t.mayDelayList(r, batchLimits) {
+			firstRounds[r.batch] = cmp.Or(firstRounds[r.batch], int(t.blocks[r.first.height].Round))
+			releaseRound = max(releaseRound, firstRounds[r.batch])
 		}
 		for _, queue := range queues {
 			if queue.recipient == "" { // The recipients restore the order of the other queues.

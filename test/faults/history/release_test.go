@@ -107,7 +107,8 @@ func (m releaseModel) takeEntries(rule *release.Rule, queue []modelEntry, rounds
 		batchLimit = 1
 	}
 	for index, entry := range queue {
-		if len(sent) == ledger.DefaultWriteCount || entry.isBatch && batchLimit == 0 || index >= extraCount && index != extraIndex && !rule.IsReleased(entry.position) {
+		isReleased := entry.isBatch && rule.IsListReleased(entry.position) || !entry.isBatch && rule.IsReleased(entry.position)
+		if len(sent) == ledger.DefaultWriteCount || entry.isBatch && batchLimit == 0 || index >= extraCount && index != extraIndex && !isReleased {
 			waiting = append(waiting, entry)
 			continue
 		}

@@ -36,6 +36,14 @@ func (s intervalSet) hasPosition(position Position) bool {
 	return index < len(s) && s[index].start <= position
 }
 
+// getStart returns the first position of s, or limit if that is lower.
+func (s intervalSet) getStart(limit Position) Position {
+	if len(s) == 0 {
+		return limit
+	}
+	return min(s[0].start, limit)
+}
+
 func (s intervalSet) computeLength() (length Position) {
 	for _, i := range s {
 		length += i.end - i.start

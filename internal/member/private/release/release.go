@@ -47,24 +47,26 @@ const (
 // State is the durable part of a Rule. An older State holds more time, so it need not be synced.
 type State struct {
 	_ struct{} `cbor:",toarray"`
-	// The arrivals of the rounds after CarriedRound may not have been carried.
-	CarriedRound uint64
+	// The single entries of the rounds after CarriedRound may not have been carried, and the lists after ListRound not started.
+	CarriedRound, ListRound uint64
 	// RosterBacklog is the time that other members may have to release.
 	RosterBacklog Position
 }
 
 // startedRound is the time that a round without an outcome has taken.
 type startedRound struct {
-	round       uint64
-	taken       intervalSet
-	rosterTaken Position
+	round            uint64
+	taken, listTaken intervalSet
+	rosterTaken      Position
+	listWriteCount   int
 }
 
 // Rule is one member's state. It is not safe for concurrent use.
 type Rule struct {
 	// held is the time up to the end of lastRound that is not released. All later time is held too.
-	held      intervalSet
-	lastRound uint64
+	// heldLists is the same for the starts of lists.
+	held, heldLists intervalSet
+	lastRound       uint64
 	// started is sorted by round, and startedCount counts the rounds that it has had.
 	started      []startedRound
 	startedCount uint64
@@ -92,6 +94,7 @@ func NewRule(state State, queued []Position, tip ledger.Tip) *Rule {
 	r := &Rule{lastRound: tip.Round, hasInheritedEntries: len(queued) > 0, tip: ledger.Header{Height: tip.Height, Round: tip.Round}}
 	if r.hasInheritedEntries {
 		r.lastRound, r.roster.held = cmp.Or(state.CarriedRound, uint64(max(0, slices.Min(queued))/positionsPerRound)), state.RosterBacklog
+		r.heldLists.addIntervals(interval{getRoundEnd(cmp.Or(state.ListRound, r.lastRound)), getRoundEnd(r.lastRound)})
 	}
 	r.carriedRound, r.roster.lastRound = r.lastRound, tip.Round
 	r.setConfiguration(tip.Configuration)
@@ -115,16 +118,12 @@ func (r *Rule) SkipTo(firstRound uint64) {
 
 // GetState returns the durable state.
 func (r *Rule) GetState() State {
-	oldest := getRoundEnd(r.lastRound)
-	if len(r.held) > 0 {
-		oldest = r.held[0].start
-	}
+	end := getRoundEnd(r.lastRound)
+	oldest, oldestList := r.held.getStart(end), r.heldLists.getStart(end)
 	for _, s := range r.started {
-		if len(s.taken) > 0 {
-			oldest = min(oldest, s.taken[0].start)
-		}
+		oldest, oldestList = s.taken.getStart(oldest), s.listTaken.getStart(oldestList)
 	}
-	return State{CarriedRound: uint64(oldest / positionsPerRound), RosterBacklog: r.roster.held}
+	return State{CarriedRound: uint64(oldest / positionsPerRound), ListRound: uint64(oldestList / positionsPerRound), RosterBacklog: r.roster.held}
 }
 
 // GetHeight returns the height of the latest block whose outcome is counted.
@@ -158,25 +157,35 @@ func (r *Rule) StartRound(round uint64) {
 		r.startedCount++
 	}
 	r.CancelRounds(round)
-	r.held.addIntervals(interval{getRoundEnd(r.lastRound), getRoundEnd(round)})
-	r.held.truncateAt(getRoundEnd(round))
-	r.held.limitIntervalCount(maxIntervalCount)
+	for _, held := range [...]*intervalSet{&r.held, &r.heldLists} {
+		held.addIntervals(interval{getRoundEnd(r.lastRound), getRoundEnd(round)})
+		held.truncateAt(getRoundEnd(round))
+		held.limitIntervalCount(maxIntervalCount)
+	}
 	r.roster.advanceTo(round)
 	r.lastRound, r.hasLongOutage = round, r.hasLongOutage || round > r.carriedRound+maxShortOutage
-
-	// While rounds are left out, the table may have no room for a backlog, and only FIFO order bounds the wait.
-	span, taken := r.getSpan(), intervalSet{}
-	switch {
-	case r.isPaced() && r.held.computeLength() <= maxFIFOBacklog:
-	case r.isPaced() || r.hasLongOutage:
-		r.held.takeNewest((span+positionsPerRound)/2, &taken)
-	default:
-		r.held.takeNewest(positionsPerRound, &taken)
-	}
-	r.held.takeOldest(span-taken.computeLength(), &taken)
-	if r.started = append(r.started, startedRound{round, taken, r.roster.takeTime(span)}); len(r.held) == 0 {
+	span := r.getSpan()
+	started := startedRound{round: round, taken: r.takeTime(&r.held, span), rosterTaken: r.roster.takeTime(span)}
+	// Lists run in parallel, so fewer writes for each would only make them accumulate. They start as much slower as they run.
+	started.listWriteCount = r.countListWrites(started.rosterTaken)
+	started.listTaken = r.takeTime(&r.heldLists, min(span, Position(positionsPerRound*started.listWriteCount/r.configuration.Parameters.WriteCount)))
+	if r.started = append(r.started, started); len(r.held) == 0 {
 		r.hasLongOutage = false
 	}
+}
+
+// takeTime removes up to span from held, and returns it.
+func (r *Rule) takeTime(held *intervalSet, span Position) (taken intervalSet) {
+	// While rounds are left out, the table may have no room for a backlog, and only FIFO order bounds the wait.
+	switch {
+	case span <= positionsPerRound, r.isPaced() && held.computeLength() <= maxFIFOBacklog:
+	case r.isPaced() || r.hasLongOutage:
+		held.takeNewest((span+positionsPerRound)/2, &taken)
+	default:
+		held.takeNewest(positionsPerRound, &taken)
+	}
+	held.takeOldest(span-taken.computeLength(), &taken)
+	return taken
 }
 
 // CancelRounds returns the time of the started rounds from firstRound on, in which no attempt was sent.
@@ -196,6 +205,7 @@ func (r *Rule) getLatest() startedRound {
 
 func (r *Rule) returnTime(lost startedRound) {
 	r.held.addIntervals(lost.taken...)
+	r.heldLists.addIntervals(lost.listTaken...)
 	r.roster.held += lost.rosterTaken
 }
 
@@ -216,7 +226,7 @@ func (r *Rule) ObserveBlock(header *ledger.Header, c *ledger.Configuration, part
 		ended, r.started = r.started[0], r.started[1:]
 	}
 	if isStarted && hasTable && participation == ParticipationAccepted {
-		r.carriedRound, ended.taken = header.Round, nil
+		r.carriedRound, ended.taken, ended.listTaken = header.Round, nil, nil
 	}
 	// If a share that could carry no attempt was accepted, the other members may not have sent any either.
 	if r.roster.advanceTo(max(r.roster.lastRound, header.Round)); r.roster.checkParticipation(header) && hasTable {
@@ -227,7 +237,8 @@ func (r *Rule) ObserveBlock(header *ledger.Header, c *ledger.Configuration, part
 		}
 	}
 	if r.returnTime(ended); header.Height == 1 { // the time before the first block is no outage
-		r.held, r.roster.held = r.held[r.held.findIndex(getRoundEnd(header.Round)):], 0
+		end := getRoundEnd(header.Round)
+		r.held, r.heldLists, r.roster.held = r.held[r.held.findIndex(end):], r.heldLists[r.heldLists.findIndex(end):], 0
 		r.lastRound, r.carriedRound = max(r.lastRound, header.Round), header.Round
 	}
 	if r.tip = *header; header.GetRate() < uint32(c.Parameters.WriteCount)*ledger.RateOne {
@@ -237,10 +248,15 @@ func (r *Rule) ObserveBlock(header *ledger.Header, c *ledger.Configuration, part
 	}
 }
 
-// IsReleased reports whether an entry with position may be sent in the latest started round.
+// IsReleased reports whether a single entry with position may be sent in the latest started round.
 func (r *Rule) IsReleased(position Position) bool {
 	// A later position follows a step of the clock or a renumbering. ExchangePositions replaces it.
 	return !r.held.hasPosition(min(position, getRoundEnd(r.lastRound)-1))
+}
+
+// IsListReleased is IsReleased for the entries of a list. A member's lists take no part in ExchangePositions.
+func (r *Rule) IsListReleased(position Position) bool {
+	return !r.heldLists.hasPosition(min(position, getRoundEnd(r.lastRound)-1))
 }
 
 // HasBacklog reports whether the latest started round has left any time held.
@@ -258,6 +274,6 @@ func (r *Rule) GetDecoyRounds() float64 {
 // Clone returns an independent copy.
 func (r *Rule) Clone() *Rule {
 	clone := *r
-	clone.held, clone.started = slices.Clone(r.held), slices.Clone(r.started)
+	clone.held, clone.heldLists, clone.started = slices.Clone(r.held), slices.Clone(r.heldLists), slices.Clone(r.started)
 	return &clone
 }

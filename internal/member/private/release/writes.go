@@ -1,6 +1,10 @@
 package release
 
-import "math"
+import (
+	"math"
+
+	"meridian.example/meridian/ledger"
+)
 
 // minSharedWriteCount is the number of writes from which one is reserved for lists, so
 // that a stream of single submissions cannot stop them.
@@ -13,11 +17,17 @@ func (r *Rule) DivideWrites(writeCount, singleCount, listCount int) (sentSingleC
 	if listCount > 0 && writeCount >= minSharedWriteCount {
 		sentSingleCount = min(sentSingleCount, writeCount-1)
 	}
-	roundCount := r.getLatest().rosterTaken.toRounds()
-	if r.throttledCount > maxBriefThrottle { // Entries that exceeded the allowance need the room that the span leaves.
+	return sentSingleCount, min(listCount, writeCount-sentSingleCount, r.getLatest().listWriteCount)
+}
+
+// countListWrites returns the room of a list beside rosterTime of single entries. It can exceed the allowance.
+func (r *Rule) countListWrites(rosterTime Position) int {
+	roundCount := rosterTime.toRounds()
+	// Retries, and entries that exceeded the allowance, need the room that the span leaves.
+	if r.tip.Table == ledger.TableDamaged || r.throttledCount > maxBriefThrottle {
 		roundCount = max(roundCount, r.margin.Speedup)
 	}
-	return sentSingleCount, min(listCount, writeCount-sentSingleCount, r.margin.CountListWrites(roundCount))
+	return r.margin.CountListWrites(roundCount)
 }
 
 // ExchangePositions swaps the positions of a member's single entries, which are in the order of submission,

@@ -112,7 +112,17 @@ func getUnsentPosition(element **request) *release.Position {
 // isRequestReleased reports whether r may be sent in the planned round. A marker is never held: it depends on no
 // submission, and all of them wait for it.
 func (s *sender) isRequestReleased(r *request) bool {
-	return r.stage == stageReady && (r.kind == outbox.KindMarker || !s.isMarkerMissing && (s.rule.IsReleased(r.position) || r == s.plan.extraRequest))
+	switch {
+	case r.stage != stageReady:
+		return false
+	case r.kind == outbox.KindMarker:
+		return true
+	case s.isMarkerMissing:
+		return false
+	case r.priority >= priorityBatch:
+		return s.rule.IsListReleased(r.position)
+	}
+	return s.rule.IsReleased(r.position) || r == s.plan.extraRequest
 }
 
 // isPackReleased reports whether the unsent entries of p may be sent in the planned round.
