@@ -35,6 +35,7 @@ but a key waits for a block after each pack, 5 times in 200 KB.
 | Attack | Answer |
 | --- | --- |
 | Many records of one entry that all name the same 16 MB, which `inbox --output-directory` would write again and again | A chunk's label covers its record's request ID, so it serves one record. |
+| A pack of 1,024 documents or shares, each of which makes the scan hash or verify a content | Such a record needs a pack of its own. |
 | Another recipient, who knows the labels, supplies a chunk first | The archive's key covers the sender. |
 | The author replaces a chunk after the delivery | The first chunk of a label stays. |
 | Different content for each recipient | The digest is checked at the scan and at each read, and the reader withholds the last chunk of a wrong content. |

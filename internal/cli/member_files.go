@@ -153,6 +153,9 @@ func (s *memberSession) writeBody(output io.Writer, record client.Record) error 
 		_, err := output.Write(record.Body)
 		return err
 	}
+	if record.IsIncomplete && record.Kind == document.KindDocument {
+		return &exitError{exitCodeNotFound, fmt.Errorf("the content of record %s has not arrived whole: ask its sender to send it again", record.ID)}
+	}
 	// A refusal precedes all output, so a repetition writes nothing twice.
 	_, err := callNode(s, func() (any, error) { return nil, s.client.WriteContent(s.ctx, output, record) })
 	return err

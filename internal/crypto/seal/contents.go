@@ -152,6 +152,9 @@ func decodeContents(data []byte, decryptTags func([]byte) []byte, yield Yield) (
 		if err := records[index].decode(&group); err != nil {
 			return nil, fmt.Errorf("record %d of the pack: %w", index, err)
 		}
+		if kind := records[index].Fields.Kind; len(records) > 1 && kind.HasContent() { // Each costs a recipient a whole content.
+			return nil, fmt.Errorf("record %d of the pack has the kind %s, which needs a pack of its own", index, kind)
+		}
 		records[index].Tag, records[index].Salt = RequestTag(tags[index*len(RequestTag{}):]), IDSalt(s.salts[index*len(IDSalt{}):])
 		if records[index].GetSalt() != records[index].Salt { // Its ID would depend on a tag that a disclosure hides.
 			return nil, fmt.Errorf("record %d of the pack has a request tag and no salt", index)

@@ -75,6 +75,7 @@ func TestHostileAuthorCannotChangeOrMultiplyADocument(t *testing.T) {
 		l.saveEach(2, ownIndex, wrong[0], alterChunk(wrong[1]), wrong[2]),
 		l.saveEach(2, ownIndex, l.newTransfer(2, document.KindDocument, content)[2]), // It has the digest of the valid one.
 	}
+	l.savePacks(l.SealPack(2, []int{ownIndex}, seal.Order{}, l.newTransfer(2, document.KindShare, content)[2], l.NewRecords([]byte("packed with a share"))[0]))
 	received := l.openInbox(memfs.New(1))
 	testutil.RequireEqual(t, "listed records", len(listAllRecords(t, received.Reader, archive.Query{})), 4)
 	testutil.RequireEqual(t, "content is equal", bytes.Equal(must.Get(readContent(received.Reader, validID)), content), true)

@@ -17,6 +17,7 @@ import (
 	"meridian.example/meridian/document"
 	"meridian.example/meridian/internal/crypto/seal"
 	"meridian.example/meridian/internal/gate"
+	"meridian.example/meridian/internal/member/mailbox"
 	"meridian.example/meridian/internal/member/private/outbox"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/ledger"
@@ -122,6 +123,9 @@ func (in *intake) storeChunks(record *outbox.Submission, manifest *document.Mani
 			chunks = nil
 		}
 	}
+	if count := in.sender.countLiveChunks(record.Transfer); count != manifest.CountChunks() {
+		return fmt.Errorf("%w: only %d of the document's %d chunks are still queued, as after a change of the member's writer", mailbox.ErrBehind, count, manifest.CountChunks())
+	}
 	return nil
 }
 
@@ -170,6 +174,19 @@ func (s *sender) setUploading(key outbox.Transfer, isUploading bool) {
 	defer s.mutex.Unlock()
 	s.takePendingRequests()
 	s.queue.getTransfer(key).isUploading = isUploading
+}
+
+// countLiveChunks returns the number of pending chunks that are not being cancelled.
+func (s *sender) countLiveChunks(key outbox.Transfer) (count int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.takePendingRequests()
+	for _, chunk := range s.queue.getTransfer(key).chunks {
+		if !chunk.isCancelRequested {
+			count++
+		}
+	}
+	return count
 }
 
 func (q *queue) getTransfer(key outbox.Transfer) *transfer {

@@ -179,6 +179,28 @@ func TestChunksWithoutARecordAreNeverSent(t *testing.T) {
 	}
 }
 
+// readerFunc is an io.Reader.
+type readerFunc func([]byte) (int, error)
+
+func (f readerFunc) Read(buffer []byte) (int, error) { return f(buffer) }
+
+func TestDocumentIsRefusedIfItsChunksWereDroppedDuringItsUpload(t *testing.T) {
+	h := newArchiveHarness(t)
+	input, content := newDocument("bill.pdf", (storedChunkCount+1)*document.ChunkSize)
+	dropChunks := readerFunc(func([]byte) (int, error) { // Another writer knows of no upload.
+		for key := range h.writer.queue.transfers {
+			h.writer.setUploading(key, false)
+		}
+		h.runRounds(1)
+		return 0, io.EOF
+	})
+	splitOffset := storedChunkCount * document.ChunkSize
+	_, err := h.writer.SubmitDocument(input, io.MultiReader(bytes.NewReader(content[:splitOffset]), dropChunks, bytes.NewReader(content[splitOffset:])))
+	testutil.RequireErrorContains(t, err, "chunks are still queued")
+	h.drainQueue()
+	h.expectDocuments()
+}
+
 func TestCancelledDocumentStopsAfterItsCurrentChunk(t *testing.T) {
 	h := newArchiveHarness(t)
 	id := h.submitDocument(newDocument("bill.pdf", 5*document.ChunkSize)).ID
