@@ -27,7 +27,7 @@ and later pages can replace it. [docs/](../docs) describes the product. All revi
 - [Tests that the switch changed or deleted](test-changes-of-the-switch.md)
 - [Attempts for which every string is valid](uniform-attempts.md)
 - [Joint decoys and the aggregators' session](joint-decoys.md)
-- [One FIFO rule, and the size of a table](fifo-release.md)
+- [The release rule, and the size of a table](fifo-release.md)
 
 ## Cryptography
 

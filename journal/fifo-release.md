@@ -1,50 +1,111 @@
-# One FIFO rule, and the size of a table
+# The release rule, and the size of a table
 
 ## Problem
 
-With joint decoys a table shows its count only by overflowing. The hold rule then has one job: keep a backlog from filling a table. An earlier simulation showed that
-one cursor in submission time does that in 70 lines, and drains a pause of 60 s in 63 s instead of 104. It had no late blocks, exclusions, slowed rounds or damaged tables.
+With joint decoys a table shows its count only by overflowing. The [hold rule](hold-rule.md) then has one job: keep a backlog from filling a table. It had 1,086 lines,
+needed 104 s for a pause of 60 s, and starved old entries in two known cases. A simulation showed that one cursor in submission time drains that pause in 63 s.
 
-## What the first design missed
+All figures are from the models in `test/countleak` and `member/private/release`, at 40 entries a second and K = 160 unless stated. Neither has a network.
+
+## From one cursor to intervals
 
 | Case | What went wrong | Change |
 | --- | --- | --- |
-| Outcomes arrive while later rounds are in flight | Two cursors must discard the later rounds' progress, and stall if every second round is lost (argued) | Keep intervals: a round takes the oldest held time, and a lost round returns it |
-| Half of the members return from an exclusion | The other half is not behind, so its lists keep all their writes (calculated) | The table's size covers that case, which lowers s from 1.8 to 1.7 at 200 entries/s. No rule needs the participant count |
-| Jamming with retries, after a pause | 85 of 4,068 tables overflowed | See below |
-| A restart | The downtime would count as a backlog | It has no entries, so it is skipped |
-| An outage of days | New entries would wait as long again | Beyond 2,160 rounds, the backlog drains proportionally faster |
+| Outcomes arrive while later rounds are in flight | Two cursors must discard the later rounds' progress, and stall if every second round is lost (argued) | Keep intervals: a round takes held time, and a lost round returns it |
+| A few members with half of the load return from an exclusion | The others are not behind, so their lists keep all their writes (calculated) | The margin covers that case |
+| Jamming with retries, after a pause | 85 of 4,068 tables overflowed | A round takes less; see below |
 
-Under jamming the allowance is 1, so busy members collect entries whose time the rule has already released. They send those just when the backlog resumes.
+## The order is free
 
-| The backlog drains slowly | Overflows at 40 entries/s | At 200 entries/s |
+Safety needs only that a round takes at most s rounds of time, chosen without looking at the entries. FIFO order, which commit ae53890 has unwired, is one choice.
+
+| Order | Outage of T rounds, s = 2 | Why not |
+| --- | --- | --- |
+| Oldest first | Every entry waits up to T, and so do new ones for another T | An idle member that was cut off for an hour waits 30 minutes with its first entry. Earlier releases promised that new entries do not wait |
+| Own round, then the oldest | The backlog waits exactly T, and new entries not at all | An entry from the last second of a long outage waits all of T. Used up to 10 rounds |
+| Own round, then the newest | Up to 2 T | The old rule's starvation |
+| **Own round, then both ends** | Up to 1.5 T, and at most twice an entry's age | |
+
+Under a gap the table has almost no spare room, so only FIFO order bounds the wait, and it applies there.
+
+Released entries behind a held one of the same ordering key would accumulate and leave together. The old rule counted tokens per queue, in four files of the writer.
+Now a member swaps the times of its single requests until the oldest are the released ones. The count of a round is the same, and no counter exists.
+
+## Four ways in which a group could still reach K
+
+Each lets one group, which sees the overflow bit of a round and then voids it, raise the count in small steps. At K + 1, excluding a suspect shows exactly whether it has an entry.
+
+| Mechanism | Found by | Fix |
+| --- | --- | --- |
+| Beyond 2,160 rounds the span grew with the backlog, to bound the wait | A review: the first overflow after about 4,000 void rounds, then 95 of 100 suspects right | The span never grows. An outage of a day now takes a day to drain |
+| The extra release of a small roster moved an entry into the round's time, which a void round returned with it | The strategy that replays one time: overflows in 7 of 16 trials with 12 members | The entry keeps its time |
+| Lists got one write during a drain, and so accumulated | A review: 136 writes of lists after 7 void rounds in 12. The model had three permanent lists, and could not show it | See below |
+| Three lists overflowed the default table of 12 members, K = 32 | The new rosters of the test: AUC 1.00 for one group alone | A production ledger gets at least K = 96 |
+
+**A lower limit for each list does not lower their total.** They run in parallel, so the total converges to the offered load divided by the share of carried rounds. A ramp
+after the drain would only move the peak. Lists therefore have their own held time, which advances as fast as a running list does. If it caught up at twice the
+normal rate, six lists met a limit that was computed for three: overflows in 7 of 16 trials. With room for 4.5, none.
+
+## Who is behind
+
+Lists must yield while other members drain, and not while only their own member does, or a far member's list would crawl after each missed round. So the rule
+also follows a member that misses nothing. An estimate from the headers alone credited a whole span to rounds that had started before the loss was known: 24 overflows in
+16 trials. A constant slack left 59 in 2,394 tables at 200 entries a second. Taking and returning that time with each round, like the member's own, left none.
+
+## Jamming
+
+Under jamming the allowance is 1, so busy members collect entries whose time is already released. They send those as the allowance nears W again: seven members
+with 16 writes each at 200 entries a second.
+
+| The backlog beside a round's own arrivals | Overflows after a pause and 130 jammed rounds | Service |
+| --- | --- | --- |
+| 0.2 rounds after a damaged table, 0.6 around a reduced allowance | 27 in 40,680 tables | Within the limits |
+| 0.2 also after 60 reduced blocks | Still some | Intermittent jamming delays quiet members by 14 s; the limit is 10 |
+| **0.2 only once the allowance is over W / 2, and lists yield** | 0 in 30 seeds | Within the limits |
+
+## The margin during a gap
+
+After 6 void rounds at gap 2, nine rounds of arrivals wait, and a table carries 2.12. No order changes the number of waiting entries, so a p99 of 6 s needs s = 2.75.
+
+| Option | Backlog; later entries, p99 | Why not |
+| --- | --- | --- |
+| Hold rule, s = 2.2 | 11 s; 9 s | |
+| s = 2.2 | 9 s; 8 s | 3.7 deviations: AUC 0.533 ± 0.020 with repeated pauses, against 0.505 ± 0.012 |
+| **s = 2.12** | 9 s; 8 s | |
+| s = 2.75 for four tables, from a token bucket | 6 s (calculated) | 2.3 deviations, even without lists and decoys |
+| Half the allowance during a gap | | Reaches s = 2.45, and halves the busiest member's rate |
+| `round_capacity` 240, s = 2.79 | 9 s; 5 to 6 s | Every round has 20% more download, and the links decide the latency. Operators can choose it |
+
+What stands in the way is that K is the same in every round. A K of 200 only under a gap would meet the target and cost nothing otherwise, but the aggregators' sessions,
+the stripes and the announcements all take K from the configuration. One more usable round would do too: the first round after a pause is outside the attempt window.
+
+## Results
+
+| | Hold rule | Release rule |
 | --- | ---: | ---: |
-| Until a table is decoded again | 1 of 2,034 | 84 of 2,034 |
-| While the allowance is reduced | 0 | 19 |
-| **The same, and half as long afterwards** | 0 | 0 |
+| Drain of a pause of 60 s | 104 s | 59 s; with the busiest member a median of 63 s, and 59 to 76 over 15 seeds |
+| Drain of a pause of 2 s, at most | 5 s (limit) | 3 s |
+| New entries after repeated outages | Wait for the backlog | Do not wait |
+| `test/countleak` | 350 s on three cores | About 100 s of one |
 
-The first two did not drain at all in that time. The last drains at a fifth of the speed, so that void rounds under lasting jamming do not add up without bound.
+The busiest member has 4.3 entries a second and 8 writes, so its own arrivals decide its last seconds. The costs: an outage of over 36 minutes drains slower than
+before, a member's new entries wait for its own backlog, and on a large roster a new list waits for about as long as the drain has lasted.
 
-## Result
-
-The model has Zipf authors at peak, three lists, and four colluders that claim all their writes in every round. Outcomes are 0 to 2 rounds late. With nine strategies, both loads and
-six seeds, none of about 38,000 tables overflows. The fullest have 150 of 160 and 564 of 576 attempts. An attacker that sees no overflow learns nothing, but the bound is four
-standard deviations, so about one table in 30,000 can overflow during a drain at peak. These runs do not replace the AUCs of `test/countleak`.
-
-A pause of 60 s at 40 entries/s drains in a median of 63 s, and 55 to 69 s over nine seeds. The busiest member's own allowance sets the longer times.
-
-The costs: new entries wait behind the backlog, and if fewer than one round in s is used, the backlog grows even at low load.
+The worst AUCs of four colluders are those of the replayed time, over 1,200 rounds: 0.519 ± 0.020, and 0.534 ± 0.025 at 200 entries a second, over 200 pairs. The second
+interval includes 0.55. The overflow rate is about 1 in 10,000 tables of a drain, not the 1 in 30,000 of four normal deviations: the tail is skewed, and the decoys' rate varies.
 
 ## Sizes
 
-`sizing.Derive` takes the longest round up to 1 s in which the load fits K <= 640 and W <= 32. Shorter rounds would cut the wait, but a member's cost per round is fixed. They
-have not been measured against each other on a network.
+The configuration stores the declared peak, not s. An operator who overrides K, W or the round then cannot leave a stale s. Parameters without a peak keep their encoding and hashes.
 
-| Peak; busiest member | Round | K | W | Table | s |
-| --- | --- | ---: | ---: | --- | ---: |
-| 1; 0.5 | 1 s | 96 | 8 | 3 x 128 | 7.55 |
-| 40; 4.3 | 1 s | 160 | 8 | 3 x 128 | 2 |
-| 200; 20 | 1 s | 576 | 32 | 3 x 512 | 1.7 |
-| 400; 40 | 0.5 s | 576 | 32 | 3 x 512 | 1.7 |
+`sizing.Derive` takes the longest round with K <= 320, because a worker's link needs a time in proportion to K for each block. It then takes the fewest cells that give s = 1.7,
+and as many attempts as fit into them, up to s = 2.
 
-A table of 4 x 256 would need a third less AES than 3 x 512, but 32 more words from every member, and four members' garbage would fill half of it.
+| Peak; busiest member | Round | K | W | Table | s | Workers per group at 1 Gbit/s |
+| --- | --- | ---: | ---: | --- | ---: | --- |
+| 40; 4.3 | 1 s | 160 | 8 | 3 x 136 | 2.06 | 3 for 6,000 members |
+| 200; 20 | 0.5 s | 320 | 16 | 3 x 256 | 1.92 | 28 for 10,000 |
+| 400; 40 | 0.25 s | 320 | 16 | 3 x 256 | 1.92 | 163 for 30,000 |
+
+The capacity forecast has 433 µs of a server process for a submission at the first size, and about 680 µs at the second. Runs on separate machines with the joint decoys took
+390 to 560 µs and about 670 µs, after subtracting the servers' fixed work as a run with 40 members showed it. Its constants therefore stay.
