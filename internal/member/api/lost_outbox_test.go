@@ -9,6 +9,7 @@ import (
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/internal/member/api/apitest"
+	"meridian.example/meridian/internal/member/mailbox"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/storage/datadir"
 	"meridian.example/meridian/internal/storage/vfs"
@@ -97,4 +98,13 @@ func TestKnownIssueLostDiskLosesUnsavedSubmissions(t *testing.T) {
 		err = errSubmissionLost
 	}
 	testutil.ExpectFailure(t, errSubmissionLost, err)
+}
+
+// passBarrier publishes blocks of rounds that node attends, without a report of another node.
+func passBarrier(t *testing.T, cluster *apitest.Cluster, node *apitest.Node) {
+	for range 20 {
+		cluster.PublishBlock(cluster.Chain.AppendBlock())
+		tip := cluster.Chain.Tip
+		testutil.RequireSuccess(t, node.Writer().Advance(mailbox.View{Tip: tip, BarrierRound: 1, AttendedRounds: []uint64{tip.Round}}))
+	}
 }

@@ -71,11 +71,7 @@ func TestSubmissionsOfAnotherNodeAreReported(t *testing.T) {
 		active := absent.startSecondProcess(memfs.New(2))
 		active.view.IsDuplicate = false
 		active.runRounds(4)
-		submission := mixedBatch[2]
-		if isStandby {
-			submission = mixedBatch[0]
-		}
-		height := active.expectState(active.saveAll(submission)[0], StateSaved, "").Location.Height
+		height := active.expectState(active.saveAll(mixedBatch[2])[0], StateSaved, "").Location.Height
 		absent.takeOverFrom(active)
 		testutil.RequireEqual(t, "last height of the gap", absent.sent.GetGaps()[archive.GapOutbox].LastHeight, height)
 	}

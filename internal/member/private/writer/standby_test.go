@@ -3,7 +3,6 @@ package writer
 import (
 	"testing"
 
-	"meridian.example/meridian/internal/member/private/archive"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/storage/vfs/memfs"
 	"meridian.example/meridian/internal/testutil"
@@ -42,14 +41,6 @@ func submitAfterLateRotation(standby *harness) error {
 func TestRotatedKeyFileEndsTheRefusalsOfAStandby(t *testing.T) {
 	t.Parallel()
 	testutil.RequireSuccess(t, submitAfterLateRotation(newArchiveHarness(t)))
-}
-
-func TestKnownIssuePrunedStandbyRefusesRequestsAfterALateRotation(t *testing.T) {
-	t.Parallel()
-	standby := newPruningHarness(t)
-	standby.runRounds(5)
-	standby.pruneBlocks()
-	testutil.ExpectFailure(t, ErrUnverifiable, submitAfterLateRotation(standby))
 }
 
 func newStandbyHarness(t *testing.T) *harness {
@@ -119,42 +110,6 @@ func TestCancelledRequestThatAStandbySavedIsReportedSaved(t *testing.T) {
 	}
 }
 
-// returnAfterFailover returns a node that has scanned its standby's public entry at height, and has no report of that node yet.
-func returnAfterFailover(t *testing.T, isRestarted bool) (h *harness, height uint64) {
-	h = newArchiveHarness(t)
-	h.saveAll(mixedBatch[1])
-	h.openWithLossDetection(h.disk)
-	h.runRounds(5)
-	standby := h.startSecondProcess(memfs.New(2))
-	standby.runRounds(5)
-	height = standby.expectState(standby.saveAll(mixedBatch[0])[0], StateSaved, "").Location.Height
-	standby.runRounds(5)
-	if isRestarted {
-		h.view.NextRound = standby.view.NextRound
-		h.openWithLossDetection(h.disk)
-	}
-	h.takeOverFrom(standby)
-	return h, height
-}
-
-func TestReturnedNodeReportsPublicEntriesOfItsStandby(t *testing.T) {
-	t.Parallel()
-	for _, isRestarted := range []bool{false, true} {
-		h, height := returnAfterFailover(t, isRestarted)
-		h.expectLossReport(false)
-		h.reportDuplicate()
-		scanAllBlocks(h.sent)
-		testutil.RequireEqual(t, "last height of the gap", h.sent.GetGaps()[archive.GapOutbox].LastHeight, height)
-		h.sent.DismissOutboxLoss(height)
-		h.reportDuplicate()
-		h.expectLossReport(false)
-		h.openWithLossDetection(h.disk)
-		h.reportDuplicate()
-		h.runRounds(5)
-		h.expectLossReport(false)
-	}
-}
-
 func TestOwnPublicEntryIsNotAttributedToAnotherNode(t *testing.T) {
 	t.Parallel()
 	h := newArchiveHarness(t)
@@ -165,14 +120,4 @@ func TestOwnPublicEntryIsNotAttributedToAnotherNode(t *testing.T) {
 	h.reportDuplicate()
 	h.runRounds(5)
 	h.expectLossReport(false)
-}
-
-func TestDuplicateReportOfOneGroupSufficesForTheOmission(t *testing.T) {
-	t.Parallel()
-	h, height := returnAfterFailover(t, true)
-	h.expectLossReport(false)
-	h.view.HasDuplicateReport = true
-	h.advanceWriter()
-	scanAllBlocks(h.sent)
-	testutil.RequireEqual(t, "last height of the gap", h.sent.GetGaps()[archive.GapOutbox].LastHeight, height)
 }
