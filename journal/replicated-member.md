@@ -29,6 +29,12 @@ A thawed leader at first campaigned before it had heard its successor. It now ne
 
 A follower reads its member's entries in each block up to the leader's *watermark*, so its `sent` archive stays current and a takeover reads few blocks.
 
+## An unrelated second node
+
+It is still detected, and leases, tombstones and the scan of missed blocks still keep it from repeating anything. Removed: the guess that anybody's
+public entry during an absence may be that node's, with the lists that waited for a worker's report. One test of repetitions depended on it. Now a
+loss that is already reported grows while another node is known to run, which also fixed a repetition after a hidden rotation.
+
 ## The link
 
 TCP's acknowledgments and retransmissions would depend on the load, so the link is UDP with one size, at instants that are a random walk. Streams and

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync"
 
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/member/private/writer"
@@ -23,12 +22,12 @@ func (h recordHandler) readOutbox(r *request) error {
 	}}
 	coverage := &outboxCoverage{
 		freshReader: h.freshReader, includesSaved: includesSaved, checkBlocks: h.checkCaughtUp, search: h.newRecordSearch(query.Filter),
-		scans: scanCheck{view: h.nodeView, components: componentSent}, getLedgerSource: sync.OnceValue(h.newLedgerSource),
+		scans: scanCheck{view: h.nodeView, components: componentSent},
 	}
 	// Only these filters omit a submission whose block is in transit, unless another node has made it.
 	mayOmit := query.Filter.State == client.StateSaved || includesSaved && (!query.Filter.Since.IsZero() || h.node.GetHealth().IsDuplicate)
 	if mayOmit && (r.parseErr != nil || query.ShouldCount || !list.isPageFinal(r.Context(), h.store.Tip().Round)) {
-		coverage.checkBlocks = coverage.getLedgerSource().checkCurrent
+		coverage.checkBlocks = h.newLedgerSource().checkCurrent
 		if !r.parseBool("stale") {
 			_ = h.waitForCheck(r, coverage.checkBlocks) // checkCurrent reports a failure.
 		}
@@ -67,10 +66,8 @@ type outboxCoverage struct {
 	includesSaved bool
 	// checkBlocks fails while the node may lack a block that adds to the list.
 	checkBlocks func() error
-	// getLedgerSource returns the same source at each call.
-	getLedgerSource func() source
-	search          recordSearch
-	scans           scanCheck
+	search      recordSearch
+	scans       scanCheck
 	// omissions has what the latest check tolerated. A later look could miss it, since the archive can
 	// open and the node can reconnect during the read.
 	omissions []client.Omission
@@ -90,14 +87,7 @@ func (c *outboxCoverage) checkCurrent() error {
 		c.omissions = append(c.omissions, newClosedArchiveOmission(err))
 		return nil
 	}
-	if err := c.scans.checkScanned(); err != nil || len(c.omissions) > 0 || c.search.findUndecidedHeight() == 0 {
-		return err
-	}
-	// checkBlocks may tolerate a delay, which checkAbsenceDecided would take for a pause.
-	if err := c.checkOwnBlocks(c.getLedgerSource().checkCurrent); err != nil {
-		return err
-	}
-	return c.search.checkAbsenceDecided()
+	return c.scans.checkScanned()
 }
 
 // outboxList is the recordCounter of GET /v1/outbox.

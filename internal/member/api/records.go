@@ -56,13 +56,6 @@ func (h recordHandler) readRecordPage(r *request, counterpartyName string, direc
 	} else {
 		from = search.waitForShortHolds(r, from)
 	}
-	checkScanned := from.checkCurrent
-	from.checkCurrent = func() error {
-		if err := checkScanned(); err != nil {
-			return err
-		}
-		return search.checkAbsenceDecided()
-	}
 	_, err = h.readPage(r, from, query.After != "", func(lastHeight uint64) (_ answer, firstHeight uint64, _ error) {
 		page = h.newRecordPage(search.components, cmp.Or(query.Before, cursor.String()), listStaleOmission(r, from))
 		page.ScannedHeight = min(page.ScannedHeight, lastHeight)
@@ -75,7 +68,6 @@ func (h recordHandler) readRecordPage(r *request, counterpartyName string, direc
 		if err != nil {
 			return answer{}, 0, err
 		}
-		undecidedHeight := search.findUndecidedHeight() // Whatever is decided by now is among the omissions.
 		omissions, err := search.listOmissions(r.Context(), minHeight, true)
 		if err != nil {
 			return answer{}, 0, err
@@ -95,10 +87,6 @@ func (h recordHandler) readRecordPage(r *request, counterpartyName string, direc
 		result, err := newPageAnswer(page, len(page.Records), isFinal)
 		if hasSuccessor {
 			result.archivedHeight = must.Get(archive.ParseCursor(page.Cursor)).Height
-		}
-		// The omission could end before the cursor of this page, so no later page would report it.
-		if undecidedHeight > 0 && undecidedHeight <= result.archivedHeight {
-			result.validity = validIfCurrent
 		}
 		if len(page.Records) > 0 {
 			firstHeight = must.Get(archive.ParseCursor(page.Records[0].Cursor)).Height

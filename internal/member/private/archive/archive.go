@@ -97,7 +97,7 @@ type Archive struct {
 	isBranchUnverified atomic.Bool
 
 	// The remaining fields belong to the writing goroutine. state differs from commit.saved at
-	// most in the scanned height and in UnknownEntryBlock.
+	// most in the scanned height.
 	log    itemLog
 	commit commitFile
 	state  state
@@ -261,7 +261,7 @@ func (a *Archive) repairCommit() (err error) {
 
 func (a *Archive) commitTransaction(transaction *Transaction) error {
 	next := a.state
-	next.Coverage, next.UnknownEntryBlock, next.LogSize = transaction.Coverage, transaction.UnknownEntryBlock, transaction.logSize
+	next.Coverage, next.LogSize = transaction.Coverage, transaction.logSize
 	next.HoldsOffset, next.Features = transaction.holdsOffset, transaction.features
 	if next.LogSize > a.state.LogSize {
 		if err := a.log.Sync(); err != nil {
@@ -272,9 +272,6 @@ func (a *Archive) commitTransaction(transaction *Transaction) error {
 	advanced.Coverage.Height = min(next.Coverage.Height, advanced.Coverage.Height+maxUnsavedBlockCount-1)
 	if advanced.Coverage.Hash != (ledger.Hash{}) {
 		advanced.Coverage.Hash = next.Coverage.Hash
-	}
-	if next.UnknownEntryBlock.LastHeight > a.commit.saved.Coverage.Height { // A scan after a crash finds it again.
-		advanced.UnknownEntryBlock = next.UnknownEntryBlock
 	}
 	if next != advanced {
 		if err := a.saveState(next); err != nil {

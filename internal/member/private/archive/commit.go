@@ -22,7 +22,7 @@ type state struct {
 	IsSent   bool
 	Coverage Coverage
 	LogSize  int64
-	// UnknownEntryBlock is as in Transaction.
+	// UnknownEntryBlock is no longer used.
 	UnknownEntryBlock Gap
 	// HoldsOffset is that of the latest storedHolds, or 0.
 	HoldsOffset int64
@@ -107,7 +107,7 @@ func decodeState(data []byte) (decoded state, _ error) {
 		return state{Version: commitVersion, LedgerID: old.LedgerID, IsSent: old.IsSent, Coverage: old.Coverage, LogSize: old.LogSize}, nil
 	}
 	if old := new(version5State); codec.Unmarshal(data, old) == nil && old.Version == 5 {
-		return state{Version: commitVersion, LedgerID: old.LedgerID, IsSent: old.IsSent, Coverage: old.Coverage, LogSize: old.LogSize, UnknownEntryBlock: old.UnknownEntryBlock}, nil
+		return state{Version: commitVersion, LedgerID: old.LedgerID, IsSent: old.IsSent, Coverage: old.Coverage, LogSize: old.LogSize}, nil
 	}
 	if err := codec.Unmarshal(data, &decoded); err != nil {
 		return decoded, fmt.Errorf("archive's file %q is not in format version 2 to %d: %w", CommitFileName, commitVersion, err)

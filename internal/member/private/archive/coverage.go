@@ -108,14 +108,3 @@ func (a *Archive) GetOutboxLossHeight() uint64 {
 	}
 	return max(coverage.OutboxLossHeight, admissionHeight+1)
 }
-
-// GetUnknownEntryHeight returns the height of Transaction.UnknownEntryBlock, or 0 if GapOutbox reaches it.
-// It never blocks.
-func (a *Archive) GetUnknownEntryHeight() uint64 {
-	current := &a.current.Load().state
-	height := current.UnknownEntryBlock.LastHeight
-	if height <= current.Coverage.Gaps[GapOutbox].LastHeight || height > current.Coverage.Height {
-		return 0
-	}
-	return height
-}

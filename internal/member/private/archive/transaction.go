@@ -38,9 +38,6 @@ type Chain struct {
 type Transaction struct {
 	// Coverage is committed with the records. The caller modifies it.
 	Coverage Coverage
-	// UnknownEntryBlock, which the caller also modifies, is the latest scanned block with a public entry
-	// that the outbox lacks. It is empty if that block is dismissed.
-	UnknownEntryBlock Gap
 	// OwnName, which the caller sets, is the member's. An inbox takes none of its own records from a share.
 	OwnName string
 
@@ -67,7 +64,7 @@ type Transaction struct {
 func newTransaction(a *Archive) *Transaction {
 	base := a.current.Load()
 	return &Transaction{
-		Coverage: a.state.Coverage, UnknownEntryBlock: a.state.UnknownEntryBlock, base: base, logSize: a.state.LogSize, newOffsets: map[ledger.Hash]int64{},
+		Coverage: a.state.Coverage, base: base, logSize: a.state.LogSize, newOffsets: map[ledger.Hash]int64{},
 		features: a.state.Features, holds: base.holds, holdsOffset: a.state.HoldsOffset, storedMaxDelay: base.holds.MaxDelay, changedRuns: map[uint32]*storedRun{},
 	}
 }

@@ -78,7 +78,7 @@ func (s *Scanner) coverDowntime(gaps *archive.Gaps, scanned *ledger.Block, lastR
 	if box.isUnused() && header.Height > d.storedHeight && header.Round+inFlightRoundCount < startRound && s.isPresumedRunning(header, startRound) {
 		d.isOutboxLost, d.mayBeMoved = true, false
 	}
-	if d.isDiskEmpty && !d.isOutboxLost && header.Round < startRound && hasPublicEntry(scanned) {
+	if d.isDiskEmpty && !d.isOutboxLost && header.Round < startRound && slices.ContainsFunc(scanned.Entries, func(entry ledger.Entry) bool { return archive.IsVisiblyPublic(entry.Payload) }) {
 		s.presumeLossOnEmptyDisk()
 	}
 	if (!d.isOutboxLost || d.mayBeMoved) && lastRecordID != (ledger.Hash{}) {

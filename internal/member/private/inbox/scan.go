@@ -96,7 +96,6 @@ func (s *Scanner) scanNextBlocks(transaction *archive.Transaction) (err error) {
 	s.skipPrunedBlocks(&transaction.Coverage)
 	s.restoreReportedLoss(&transaction.Coverage)
 	s.removeDismissedGaps(&transaction.Coverage)
-	s.coverOtherNode(transaction)
 	if transaction.Coverage.Gaps[archive.GapOutbox].LastHeight == 0 { // The copy must not outlast a dismissal.
 		if err := s.copyReportedLoss(reportedLoss{}); err != nil {
 			return err
@@ -167,8 +166,6 @@ func (s *Scanner) archiveBlock(transaction *archive.Transaction, block *openedBl
 	if err := s.coverBlock(transaction, block.Block); err != nil {
 		return err
 	}
-	s.trackPublicEntries(transaction, block.Block, entries)
-	s.coverOtherNode(transaction)
 	previous := s.roster.GetConfiguration()
 	if err := s.roster.applyBlock(block.Block); err != nil {
 		return err

@@ -56,38 +56,13 @@ func (w *Writer) HasRecord(id ledger.Hash) (bool, error) {
 	return err == nil, err
 }
 
-// maxReportDelayBlocks bounds how late after a gap workers report a node that ran in it. Two nodes
-// that submit to different workers can both pass their barriers first.
-const maxReportDelayBlocks = 64
-
 // FindAbsence returns the first block of the gap that includes height, or 0. hadOtherNode means that
-// workers reported another node with this key during that gap, or up to maxReportDelayBlocks after it.
+// workers have reported another node with this key since that block.
 func (w *Writer) FindAbsence(height uint64) (firstHeight uint64, hadOtherNode bool) {
 	for _, gap := range w.coverage.getStored().Gaps {
 		if gap.FirstHeight <= height && height <= getLastHeight(gap) {
-			reportHeight := w.coverage.duplicateHeight.Load()
-			return gap.FirstHeight, reportHeight >= gap.FirstHeight && reportHeight-min(reportHeight, getLastHeight(gap)) <= maxReportDelayBlocks
+			return gap.FirstHeight, w.coverage.duplicateHeight.Load() >= gap.FirstHeight
 		}
 	}
 	return 0, false
-}
-
-// FindUndecidedAbsence returns the first block of the absence that may include height, if workers have
-// reported another node with this key in it or still can. Otherwise it returns 0.
-func (w *Writer) FindUndecidedAbsence(height uint64) (firstHeight uint64) {
-	s := w.sender
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if firstHeight, hadOtherNode := w.FindAbsence(height); hadOtherNode {
-		return firstHeight
-	}
-	// The next view can open a gap above decidedHeight.
-	decidedHeight := max(s.coverage.barrierHeight.Load(), s.exclusiveHeight)
-	if gaps := s.coverage.getStored().Gaps; len(gaps) > 0 && gaps[len(gaps)-1].LastHeight == 0 {
-		decidedHeight = max(gaps[len(gaps)-1].FirstHeight, 1) - 1
-	}
-	if height <= decidedHeight {
-		return 0
-	}
-	return decidedHeight + 1
 }

@@ -1,7 +1,6 @@
 package writer
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -201,22 +200,15 @@ func (h *harness) startStandbyFromCheckpoint(keyring *config.Keyring) (active *h
 	return active
 }
 
-func TestKnownIssueStandbyFromACheckpointHoldsLaterRequests(t *testing.T) {
+func TestSecondNodeFromACheckpointSendsNoRepetition(t *testing.T) {
 	t.Parallel()
 	h := newArchiveHarness(t)
 	active := h.startStandbyFromCheckpoint(h.keyring)
-	id := h.submitAll(stateTime(newRecord("before the takeover", "member-1"), h.getTime()))[0]
 	saved := stateTime(newRecord("saved by the active node", "member-2"), active.getTime())
 	active.saveAll(saved)
 	h.takeOverFrom(active)
 	h.runRounds(10)
 	h.expectLossReport(true)
-	var result error
-	expected := errors.New("a request that followed the standby's start waits with missing_key")
-	if must.Get(h.writer.GetItem(id)).Reason == ReasonMissingKey {
-		result = expected
-	}
-	testutil.ExpectFailure(t, expected, result)
 	testutil.RequireSuccess(t, h.checkRepetitionIsNotSent(saved))
 }
 
@@ -242,9 +234,9 @@ func TestStandbyWithAHiddenRotationSendsNoRepetitionBeforeAPublicEntry(t *testin
 	testutil.RequireSuccess(t, repeatAfterHiddenRotation(t, mixedBatch[1], mixedBatch[0]))
 }
 
-func TestKnownIssueCheckpointHidesARotationFromAStandby(t *testing.T) {
+func TestSecondNodeWithAHiddenRotationSendsNoRepetition(t *testing.T) {
 	t.Parallel()
-	testutil.ExpectFailure(t, errRepetitionSent, repeatAfterHiddenRotation(t, mixedBatch[1]))
+	testutil.RequireSuccess(t, repeatAfterHiddenRotation(t, mixedBatch[1]))
 }
 
 func TestFirstStartFromACheckpointAcceptsANewRequest(t *testing.T) {
