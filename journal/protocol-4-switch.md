@@ -142,4 +142,4 @@ With AVX2 it is 48 µs against a limit of 41. The early words moved into the pas
 
 - **A failed aggregator voids the round in progress,** also before its audit. That is the price of one table per key.
 - A worker lists only the digest that its aggregator has announced. If servers disagree about the aggregators for longer than a round, as on overloaded links, the round is void as `different_keys`.
-- `TestGroupsElectAggregatorsThatReachEachOther` failed for one of ten seeds on the side branch, and one random seed resumed after 5.1 s. Neither recurs, and their cause is not proven.
+- `TestGroupsElectAggregatorsThatReachEachOther` failed for one of ten seeds on the side branch, and one random seed resumed after 5.1 s. The first now passes 20 seeds, and the default range passes. Their cause is not proven.

@@ -45,5 +45,6 @@ This lists every test that [the switch](protocol-4-switch.md) or its repair chan
 | The simulator's load scenarios | 5 writes instead of 2 | That restores their submission of 13 KB, and so their links. The late part is now half of it, and was a quarter |
 | `TestReportFromOldHeartbeatsAnswersNoLaterRead` | Five cuts, each in its own cluster | Only the first of four reached a stand-alone worker |
 | Three planted bugs: retired keys prove a fork, renumbered rounds, a round used twice | Each has a scenario instead of random seeds. The first must violate convergence instead of resumption | They needed hundreds of seeds, and the first was "found" by a resumption after 5.56 s |
+| The planted slow scan of a member | A scenario instead of 557 seeds. It must violate convergence instead of repair | The writer waits for the damaged block, so that check comes first |
 | The simulator's tables | 8, 8 or 24 cells instead of 8, 8 or 16 | That covers folded indices |
 | Tests of invalid and earlier cell counts | 136 is valid, and 132 is not | [Jamming](jamming.md#the-cell-count-after-joint-decoys) |

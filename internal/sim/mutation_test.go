@@ -138,9 +138,9 @@ var otherMutations = []mutation{
 	newMutation("aggregator ignores a list's configuration", PropertyNoFalseAlarm, testutil.ReplaceSource(
 		"internal/server/aggregator/bundle.go", "list.ConfigurationSequence != a.Configuration.Sequence", "false",
 	)),
-	newMutation("member scans slower than the chain grows", PropertyRepair, testutil.ReplaceSource(
+	newMutation("member scans slower than the chain grows", PropertyProgress, testutil.ReplaceSource(
 		"internal/member/public/storage.go", "4 * scanRoundInterval", "scanRoundInterval / 2",
-	)),
+	)).withScenario("TestMemberRepairsABlockThatItHasScanned"),
 	newMutation("replica recovers a lock as a decision", PropertyDecryption, testutil.ReplaceSource(
 		"internal/protocol/consensus/recovery.go", "\treturn state, true\n",
 		"if l := state.Lock; l != nil { state.Decision = &Decision{Value: l.Value, View: l.View, Precommits: l.Prevotes} }; return state, true\n",
