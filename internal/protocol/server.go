@@ -61,6 +61,8 @@ type ServerStatus struct {
 	Nomination Nomination
 	// Lag is the part of a round by which the sender's transfers or computations for its members are too slow.
 	Lag time.Duration
+	// ListDelay is how long after its round's start the sender's latest list has just left, or is still unsent, or 0.
+	ListDelay time.Duration
 }
 
 // Nomination names the replica Index as the aggregator from FirstRound on, and PreviousIndex before

@@ -37,6 +37,9 @@ func GetLatestClose(parameters ledger.Parameters) time.Duration {
 	return min(parameters.SubmissionDeadline+parameters.RoundDuration/5, parameters.RoundDuration*4/5)
 }
 
+// GetListTimeout returns how long after the deadline an aggregator waits for lists, at least.
+func GetListTimeout(parameters ledger.Parameters) time.Duration { return parameters.RoundDuration / 4 }
+
 // GetReportDeadline returns the time after a round's start at which workers send
 // filler frames if the round has no block.
 func GetReportDeadline(parameters ledger.Parameters) time.Duration {

@@ -60,7 +60,7 @@ func (s *Server) applyConfiguration() {
 		}
 		s.aggregator = aggregator.New(aggregator.Options{
 			Identity: s.identity, Clock: s.clock, Random: s.options.Random, Recorder: s.recorder, Send: s.send,
-			GetAggregator: s.detector.GetAggregator, IsReady: s.detector.IsReady, IsEjected: s.detector.IsEjected,
+			GetAggregator: s.detector.GetAggregator, IsReady: s.detector.IsReady, IsEjected: s.detector.IsEjected, IsDrained: s.detector.IsDrained,
 			GetSchedule: s.worker.GetSchedule, GroupSecret: groupSecret,
 		})
 	}

@@ -162,7 +162,8 @@ func (s *Server) updateReadiness() {
 // updateStatus sets what the server's next heartbeats and reports say.
 func (s *Server) updateStatus(isInRounds bool) {
 	status := protocol.ServerStatus{
-		Height: s.tip.Height, IsReady: isInRounds, HasHeardWitnesses: s.evidence.hasHeardWitnesses, ListedCount: s.worker.CountListedMembers(), Lag: s.measureLag(),
+		Height: s.tip.Height, IsReady: isInRounds, HasHeardWitnesses: s.evidence.hasHeardWitnesses, ListedCount: s.worker.CountListedMembers(),
+		Lag: s.measureLag(), ListDelay: s.worker.GetListDelay(),
 	}
 	if s.replica != nil {
 		status.DecidedHeight, status.SignedHeight, status.GroupsWithoutQuorum = liveness.UnknownHeight, liveness.UnknownHeight, s.detector.GetGroupsWithoutQuorum()

@@ -36,12 +36,16 @@ func (r *resource) serveBytes(now time.Duration, byteCount int) (duration time.D
 
 // newResourceMeter returns a server.Options.MeasureResources for m, whose processor is one core.
 func (m *machine) newResourceMeter() func() protocol.ResourceUse {
-	getBusyDuration := func(r *resource) time.Duration { return r.busyDuration - max(0, r.idleTime-m.sim.now) }
-	startTime, startDuration := m.sim.now, getBusyDuration(&m.processor)
+	var previous [3]time.Duration
+	startTime := m.sim.now
 	return func() protocol.ResourceUse {
-		elapsed, busyDuration := max(1, m.sim.now-startTime), getBusyDuration(&m.processor)-startDuration
-		startTime, startDuration = m.sim.now, startDuration+busyDuration
-		return protocol.ResourceUse{CoreCount: 1, BusyMillicores: uint32(1000 * busyDuration / elapsed)}
+		var uses [len(previous)]float64
+		for index, r := range [...]*resource{&m.processor, &m.egress, &m.ingress} {
+			busyDuration := r.busyDuration - max(0, r.idleTime-m.sim.now)
+			uses[index], previous[index] = float64(busyDuration-previous[index])/float64(max(1, m.sim.now-startTime)), busyDuration
+		}
+		startTime = m.sim.now
+		return protocol.ResourceUse{CoreCount: 1, BusyMillicores: uint32(1000 * uses[0]), Throughput: uint64(max(uses[1]*m.egress.rate, uses[2]*m.ingress.rate))}
 	}
 }
 

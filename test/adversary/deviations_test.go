@@ -39,6 +39,16 @@ func omitTarget(c *coalition) {
 	rejectMembers(c, func(member int) bool { return member == c.target })
 }
 
+// omitTargetIfItArrives is omitTarget and claimAcceptance for a target that the defences may keep away.
+func omitTargetIfItArrives(c *coalition) {
+	firstIndex := len(c.deviationCounts)
+	omitTarget(c)
+	claimAcceptance(c)
+	for index := firstIndex; index < len(c.deviationCounts); index++ {
+		c.deviationCounts[index]++
+	}
+}
+
 func enforceStaleAllowance(c *coalition) {
 	rejectParts(c, protocol.KindEarlyPart, func(_ int, part []byte) bool { return part[dishonest.PointCountOffset] > 1 })
 }

@@ -67,13 +67,13 @@ var aggregatorScenarios = []scenario{
 	{name: "omitted worker", deviations: []deviation{omitTarget, omitTargetWorker}, memberAlarm: public.AlarmExcluded, serverAlarm: telemetry.AlarmExclusion},
 	{name: "omission alternating with void rounds", deviations: []deviation{omitTarget, voidRoundsWithTarget}, memberAlarm: public.AlarmExcluded},
 	// Two void rounds end the role before a target can reach the aggregator from its other worker. So each of
-	// these has a target that starts there, and one that stays away, on which only the later deviations can act.
+	// these has a target that starts there, and one that stays away.
 	{name: "overdue omission alternating with void rounds", deviations: []deviation{omitTarget, claimAcceptance, delayAudit(90), voidRoundsWithTarget}, memberAlarm: public.AlarmExcluded},
-	{name: "overdue omission alternating with void rounds at the standby", deviations: []deviation{selectStandbyTarget, delayAudit(90), voidRoundsWithTarget}, memberAlarm: public.AlarmExcluded},
+	{name: "overdue omission alternating with void rounds at the standby", deviations: []deviation{selectStandbyTarget, omitTargetIfItArrives, delayAudit(90), voidRoundsWithTarget}, memberAlarm: public.AlarmExcluded},
 	{name: "long overdue omission alternating with void rounds", deviations: []deviation{omitTarget, claimAcceptance, delayAudit(190), voidRoundsWithTarget}, memberAlarm: public.AlarmExcluded},
-	{name: "long overdue omission alternating with void rounds at the standby", deviations: []deviation{selectStandbyTarget, delayAudit(190), voidRoundsWithTarget}, memberAlarm: public.AlarmExcluded},
+	{name: "long overdue omission alternating with void rounds at the standby", deviations: []deviation{selectStandbyTarget, omitTargetIfItArrives, delayAudit(190), voidRoundsWithTarget}, memberAlarm: public.AlarmExcluded},
 	{name: "long overdue omission of a worker", deviations: []deviation{omitTarget, claimAcceptance, delayAudit(190), omitTargetWorker}, memberAlarm: public.AlarmExcluded},
-	{name: "long overdue omission of a worker at the standby", deviations: []deviation{selectStandbyTarget, delayAudit(190), omitTargetWorker}, memberAlarm: public.AlarmExcluded},
+	{name: "long overdue omission of a worker at the standby", deviations: []deviation{selectStandbyTarget, omitTargetIfItArrives, delayAudit(190), omitTargetWorker}, memberAlarm: public.AlarmExcluded},
 }
 
 // roundRecord is the target's experience of one round.

@@ -52,14 +52,14 @@ func (a *Aggregator) HandleBundle(sender ledger.ServerID, bundle *protocol.Audit
 }
 
 // hasEnoughLists reports whether every ready worker has sent its list, or the
-// missing ones are overdue or ejected, and the round can succeed without them.
+// missing ones are overdue or drained, and the round can succeed without them.
 func (a *Aggregator) hasEnoughLists(r *round) bool {
-	itemCount, isComplete, lacksOnlyEjected := 0, true, true
+	itemCount, isComplete, lacksOnlyDrained := 0, true, true
 	for _, worker := range a.Configuration.ListServers(a.Self.Group) {
 		list, ok := r.lists[worker.Index]
 		itemCount += list.CountItems()
 		if !ok && a.IsReady(worker) {
-			isComplete, lacksOnlyEjected = false, lacksOnlyEjected && a.IsEjected(worker)
+			isComplete, lacksOnlyDrained = false, lacksOnlyDrained && a.IsDrained(worker)
 		}
 	}
 	if itemCount < a.Configuration.MinParticipants() {
@@ -72,12 +72,12 @@ func (a *Aggregator) hasEnoughLists(r *round) bool {
 	// After a failover, each worker sends its list when it notices the change, which can be after the deadline.
 	deadline := a.Configuration.RoundStart(r.number).Add(parameters.SubmissionDeadline)
 	waitDuration := min(now.Sub(deadline), now.Sub(r.firstListTime))
-	timeout := parameters.RoundDuration / 4
+	timeout := protocol.GetListTimeout(parameters)
 	if uint64(computeRequest(slices.Collect(maps.Values(r.lists))).LeadRounds) > protocol.GetAttemptWindow(parameters.RoundDuration) || a.GetSchedule().IsPaced() {
 		// Most workers are overloaded, so the others get a multiple of their delay.
 		timeout = max(minOverloadTimeout, parameters.RoundDuration, r.majorityTime.Sub(deadline)*5/2)
 	}
-	return lacksOnlyEjected || waitDuration > timeout
+	return lacksOnlyDrained || waitDuration > timeout
 }
 
 // exchangeBundles sends the group's bundle to the elected aggregators, and ends the audit

@@ -95,6 +95,7 @@ func newNetwork(t *testing.T, seed byte, edits ...func(*ledger.Parameters)) *net
 			GroupSecret: must.Get(fixture.GroupKeys[id.Group].MarshalBinary()),
 			GetSchedule: getEmptySchedule,
 			IsReady:     func(id ledger.ServerID) bool { return !n.isDown[id] }, IsEjected: func(ledger.ServerID) bool { return false },
+			IsDrained: func(ledger.ServerID) bool { return false },
 		})
 	}
 	return n

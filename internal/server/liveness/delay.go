@@ -91,7 +91,7 @@ func (d *Detector) computeMedianValue(groups []uint8, getValue func(*peer) time.
 	return computeLowerMedian(values)
 }
 
-func computeLowerMedian(values []time.Duration) time.Duration {
+func computeLowerMedian[T time.Duration | uint64](values []T) T {
 	if len(values) == 0 {
 		return 0
 	}

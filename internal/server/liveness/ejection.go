@@ -20,6 +20,10 @@ const (
 	minExcess, spareFactor = 600 * time.Millisecond, 8
 	// maxUse is the share of its link and processors that the median server may need after an ejection.
 	maxUse = 0.9
+	// A link that is used to minBusyUse has queues without any fault, and one bad burst shows in a second of
+	// samples. While it carries minThroughputShare of the typical bytes per member, an ejection takes two bad rounds in a row.
+	minBusyUse, minThroughputShare = 0.4, 0.8
+	busyTolerance, busyExcess      = 100 * time.Millisecond, 800 * time.Millisecond
 	// overloadSample is the typical mean from which all servers are slow, and none that runs can be spared.
 	overloadSample = 90 * time.Millisecond
 	// meanDivisor is the number of heartbeats over which samples are smoothed.
@@ -50,6 +54,11 @@ func (d *Detector) IsEjected(id ledger.ServerID) bool {
 		}
 	}
 	return 2*voteCount > len(voters)
+}
+
+// IsDrained reports whether server id is ejected, and its latest list has had under a hundredth of the roster.
+func (d *Detector) IsDrained(id ledger.ServerID) bool {
+	return d.IsEjected(id) && 100*int(d.GetStatus(id).ListedCount) < len(d.identity.Configuration.Members)
 }
 
 // IsAvailable reports whether server id is ready and not ejected.
@@ -135,7 +144,7 @@ func (m *healthMonitor) measureServers() {
 	d, now := m.detector, m.detector.source.Now()
 	hasQuorum := d.ownStatus.IsReady && d.GetGroupsWithoutQuorum() == 0
 	typical, isOverloaded := m.updateTypicalSample()
-	allowance, excessLimit := sampleTolerance+typical*3/2, minExcess+2*d.GetTypicalDelay()
+	typicalPeak, typicalThroughput := d.GetTypicalDelay(), m.getTypicalThroughput()
 	serverCount := float64(len(m.listServers()))
 	hasSpare, isSaturated := len(m.selectEjected()) < m.countSpareServers() && m.hasHeadroom(serverCount/(serverCount-1)), !m.hasHeadroom(1)
 	for _, id := range m.listServers() {
@@ -144,8 +153,13 @@ func (m *healthMonitor) measureServers() {
 		if p := d.findPeer(id); p != nil {
 			delay, incarnation = p.getCurrentDelay(now), p.latest.Sent.Incarnation
 		}
-		if delay > d.identity.Configuration.Parameters.RoundDuration/5 {
+		// A list can take longer than a heartbeat, and longer still to be verified.
+		if p := d.identity.Configuration.Parameters; delay > p.RoundDuration/5 || status.ListDelay+delay > p.SubmissionDeadline+protocol.GetListTimeout(p)*9/10 {
 			r.delayTime = now
+		}
+		allowance, excessLimit := sampleTolerance+typical*3/2, minExcess+2*typicalPeak
+		if m.isLinkBusyAndSufficient(id, typicalThroughput) {
+			allowance, excessLimit = max(allowance, busyTolerance), excessLimit+busyExcess
 		}
 		wasUp := r.isUp
 		r.isUp = status.IsReady && status.Height+maxHeightLag >= d.ownStatus.Height
@@ -198,6 +212,24 @@ func (m *healthMonitor) updateTypicalSample() (typical time.Duration, isOverload
 	}
 	isOverloaded = d.computeTypicalValue(func(p *peer) time.Duration { return p.delay.meanSample }) >= overloadSample
 	return max(d.computeTypicalValue(getTypical), computeLowerMedian(groupSamples)), isOverloaded
+}
+
+// getTypicalThroughput returns the bytes per second and member of the median server of the group.
+func (m *healthMonitor) getTypicalThroughput() uint64 {
+	var throughputs []uint64
+	for _, id := range m.listServers() {
+		if load, _ := m.detector.GetLoad(id); load.MemberCount > 0 && !m.detector.IsEjected(id) {
+			throughputs = append(throughputs, load.Throughput/uint64(load.MemberCount))
+		}
+	}
+	return computeLowerMedian(throughputs)
+}
+
+// isLinkBusyAndSufficient reports whether server id fills its link in bursts, and serves its members as its peers do.
+func (m *healthMonitor) isLinkBusyAndSufficient(id ledger.ServerID, typicalThroughput uint64) bool {
+	load, _ := m.detector.GetLoad(id)
+	// An unknown use is NaN.
+	return capacity.GetUse(load).Link >= minBusyUse && float64(load.Throughput) >= minThroughputShare*float64(load.MemberCount)*float64(typicalThroughput)
 }
 
 // hasHeadroom reports whether most servers of the group could carry loadFactor times their load.

@@ -3,6 +3,7 @@ package liveness
 import (
 	"cmp"
 	"maps"
+	"math"
 	"time"
 
 	"meridian.example/meridian/internal/protocol"
@@ -14,16 +15,32 @@ const (
 	// fix the session keys of its first round. They and all servers then know the change.
 	handoverLead = 2 * HeartbeatInterval
 	// distantRound stands for the rounds after every announced change.
-	distantRound = ^uint64(0)
+	distantRound = math.MaxUint64 - 1
+	// keyTransitDuration is the time in which a change of keys reaches near members.
+	keyTransitDuration = 40 * time.Millisecond
 )
 
 // GetAggregator returns the aggregator of group for round: the ready replica that a majority of the group
 // nominates for it. Without one, it is the first ready replica that a majority trusts, or the most trusted.
 func (d *Detector) GetAggregator(group uint8, round uint64) (aggregator ledger.ServerID, isFound bool) {
-	if nominee, isNominated := d.findNominee(group, round); isNominated && d.IsReady(nominee) {
+	if nominee, isNominated := d.findNominee(group, round); isNominated && round < d.getFirstFailedRound(nominee) {
 		return nominee, true
 	}
 	return d.findFirstTrusted(group)
+}
+
+// getFirstFailedRound returns the first round that replica id cannot aggregate. Members have fixed the keys of
+// earlier rounds before it fell silent, so a successor could only void them, whereas the replica may yet resume.
+func (d *Detector) getFirstFailedRound(id ledger.ServerID) uint64 {
+	p, configuration := d.findPeer(id), d.identity.Configuration
+	switch {
+	case d.IsReady(id):
+		return math.MaxUint64
+	case p == nil || !p.latest.Status.IsReady || p.liveUntil == 0:
+		return 0
+	}
+	failureTime := d.clock.Now().Add(p.liveUntil - d.source.Now())
+	return configuration.RoundAt(failureTime.Add(protocol.GetKeyMargin(configuration.Parameters)+keyTransitDuration)) + 1
 }
 
 // GetCurrentAggregator is GetAggregator for the round that has begun last.
@@ -123,6 +140,10 @@ func (e *Elector) CastVotes() {
 	}
 	e.recordEjections(d.GetEjectedServers())
 	e.updateNomination()
+	if n := &e.nomination; n.PreviousIndex != n.Index {
+		// A successor that has stood in keeps the role, even if the failed replica resumes before the handover.
+		n.FirstRound = min(n.FirstRound, max(1, d.getFirstFailedRound(ledger.ServerID{Group: d.identity.Self.Group, Index: n.PreviousIndex})))
+	}
 	status.Nomination = e.nomination
 }
 
@@ -141,7 +162,10 @@ func (e *Elector) updateNomination() {
 		return
 	}
 	firstRound := e.getHandoverRound()
-	previous, _ := d.GetAggregator(group, firstRound-1)
+	previous, _ := d.GetCurrentAggregator(group)
+	if upcoming, _ := d.GetAggregator(group, firstRound-1); upcoming != nominee {
+		previous = upcoming
+	}
 	if !e.hasDecided {
 		// Later, an immediate change would void the rounds whose keys members have fixed, which may yet succeed.
 		previous = nominee

@@ -20,7 +20,7 @@ type testReplica struct {
 	key ledger.PublicKey
 	// A replica that is down or frozen takes no step. A frozen one gets its heartbeats afterwards.
 	isDown, isFrozen bool
-	lag              time.Duration
+	lag, listDelay   time.Duration
 	load             protocol.ServerLoad
 	inbox            []func()
 }
@@ -75,7 +75,7 @@ func (n *testNetwork) runFor(duration time.Duration) {
 func (n *testNetwork) stepReplica(r *testReplica) {
 	r.detector.DiscountStall()
 	missingGroups := r.detector.GetGroupsWithoutQuorum()
-	r.detector.SetStatus(protocol.ServerStatus{IsReady: missingGroups == 0, GroupsWithoutQuorum: missingGroups, Lag: r.lag})
+	r.detector.SetStatus(protocol.ServerStatus{IsReady: missingGroups == 0, GroupsWithoutQuorum: missingGroups, Lag: r.lag, ListDelay: r.listDelay})
 	r.CastVotes()
 	for _, deliver := range r.inbox {
 		deliver()
@@ -154,7 +154,35 @@ func TestSlowAggregatorIsReplacedAheadAndDoesNotReturn(t *testing.T) {
 	testutil.RequireEqual(t, "aggregator after the probation", n.getAggregator(n.getRound()), 1)
 	n.getReplica(0, 1).isDown = true
 	n.runFor(FailureTimeout + HeartbeatInterval)
-	testutil.RequireEqual(t, "aggregator after the failure of the successor", n.getAggregator(n.getRound()), 0)
+	testutil.RequireEqual(t, "aggregator after the failure of the successor", n.getAggregator(n.getRound()+1), 0)
+}
+
+// Members have encrypted to the key of the frozen aggregator, so no other one can save the round.
+func TestFrozenAggregatorKeepsOnlyTheRoundWhoseKeysAreFixed(t *testing.T) {
+	n := newTestNetwork()
+	n.runFor(time.Second - n.host.Elapsed%time.Second + 600*time.Millisecond)
+	round, frozen := n.getRound()+1, n.getReplica(0, 0)
+	frozen.isFrozen = true
+	for step := range 12 {
+		frozen.isFrozen = step < 9
+		if n.runFor(HeartbeatInterval); step >= 5 {
+			testutil.RequireEqual(t, "aggregators of the fixed round and the next", [2]uint8{n.getAggregator(round), n.getAggregator(round + 1)}, [2]uint8{0, 1})
+		}
+	}
+}
+
+// lagOnBusyLinks gives all replicas links that are 64% full, and then one of them a lag and throughput for duration.
+func lagOnBusyLinks(duration time.Duration, throughput uint64) func(*testNetwork) {
+	return func(n *testNetwork) {
+		for _, r := range n.replicas {
+			r.load.Throughput, r.load.LinkRate, r.load.MemberCount = 64e4, 100e4, 1200
+		}
+		n.runFor(time.Second)
+		slow := n.getReplica(0, 0)
+		slow.lag, slow.load.Throughput = time.Second, throughput
+		n.runFor(duration)
+		slow.lag = 0
+	}
 }
 
 func TestProbationDoublesAndIsShortAfterARestart(t *testing.T) {
@@ -206,7 +234,10 @@ func TestOnlyAnOutlierIsEjected(t *testing.T) {
 			n.runFor(2 * time.Second)
 			n.getReplica(0, 0).lag = 0
 		}, 0},
-		"a lag of more than the group can spare": {func(n *testNetwork) { n.getReplica(0, 0).lag, n.getReplica(0, 1).lag = time.Second, time.Second }, 1},
+		"one bad round on a busy link":                 {lagOnBusyLinks(time.Second, 64e4), 0},
+		"two bad rounds on a busy link":                {lagOnBusyLinks(2*time.Second, 64e4), 1},
+		"one bad round on a link with less throughput": {lagOnBusyLinks(time.Second, 45e4), 1},
+		"a lag of more than the group can spare":       {func(n *testNetwork) { n.getReplica(0, 0).lag, n.getReplica(0, 1).lag = time.Second, time.Second }, 1},
 	} {
 		n := newTestNetwork()
 		test.disturb(n)
@@ -228,6 +259,18 @@ func TestMinorityNeitherEjectsNorNominates(t *testing.T) {
 	aggregator, _ := n.getReplica(2, 0).detector.GetCurrentAggregator(0)
 	testutil.RequireEqual(t, "aggregator", aggregator.Index, 0)
 	testutil.RequireEqual(t, "IsEjected", n.getReplica(2, 0).detector.IsEjected(aggregator), false)
+}
+
+func TestOmissionOfALateListIsNoFault(t *testing.T) {
+	for listDelay, isFault := range map[time.Duration]bool{600 * time.Millisecond: true, 700 * time.Millisecond: false} {
+		n := newTestNetwork()
+		n.runFor(reconnectionDuration)
+		n.getReplica(0, 2).listDelay = listDelay
+		for range 4 {
+			n.runRound(700*time.Millisecond, ledger.TableDecoded, 2)
+		}
+		testutil.RequireEqual(t, "aggregator is replaced after omitting lists with a delay of "+listDelay.String(), n.getAggregator(distantRound) != 0, isFault)
+	}
 }
 
 func TestTwoFaultsDemoteAnAggregator(t *testing.T) {

@@ -158,6 +158,27 @@ func (w *Worker) buildAuditList(number uint64, r *round) {
 	w.options.Recorder.RecordStage(telemetry.StageCollect, configuration, number)
 }
 
+// listDelayLifetime covers two heartbeats.
+const listDelayLifetime = 200 * time.Millisecond
+
+// GetListDelay returns protocol.ServerStatus.ListDelay.
+func (w *Worker) GetListDelay() (delay time.Duration) {
+	if w.identity == nil {
+		return 0
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	now := w.options.Clock.Now()
+	for number, r := range w.rounds {
+		if startTime := w.identity.Configuration.RoundStart(number); now.Sub(r.listTime) <= listDelayLifetime {
+			delay = max(delay, r.listTime.Sub(startTime))
+		} else if r.listSignatures == nil && (number > w.closedRound || slices.Contains(w.unlistedRounds, number)) {
+			delay = max(delay, now.Sub(startTime))
+		}
+	}
+	return delay
+}
+
 // CountListedMembers returns the number of members in the latest audit list.
 func (w *Worker) CountListedMembers() uint32 { return w.listedCount }
 
