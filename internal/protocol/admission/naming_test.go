@@ -101,3 +101,21 @@ func TestOneGroupMovesNoMedian(t *testing.T) {
 	}
 	testutil.RequireEqual(t, "highest gap", admission.ComputeMedian([]admission.Request{{Gap: 255}}).Gap, ledger.MaxGap)
 }
+
+func TestRestartedWorkerEnforcesNoLowerRateThanMembersUse(t *testing.T) {
+	random, c, round := rand.New(rand.NewPCG(5, 6)), newChain(8), uint64(8)
+	restarted := admission.NewSchedule(parameters)
+	for range 5000 {
+		if random.IntN(6) == 0 {
+			restarted = admission.NewSchedule(parameters)
+		}
+		round = c.drawRound(random, round)
+		state := [...]ledger.TableState{ledger.TableDecoded, ledger.TableDamaged}[random.IntN(40)/39]
+		restarted = restarted.Append(c.appendBlock(round, state, drawRequest(random)))
+		for later := round + 1; later <= c.GetLastNamedRound(); later++ {
+			if rate, _ := c.GetRate(later); restarted.GetEnforcedRate(later) < rate || c.GetEnforcedRate(later) != rate {
+				t.Fatalf("round %d has the rate %d, and workers enforce %d and %d", later, rate, restarted.GetEnforcedRate(later), c.GetEnforcedRate(later))
+			}
+		}
+	}
+}

@@ -65,6 +65,11 @@ func (d *decision) getMeanGap() ledger.Gap {
 	return min(ledger.Gap((2*(bits.Len32(d.namedRounds)-count)+count-1)/count), ledger.MaxGap)
 }
 
+// GetMeanGap is Schedule.GetGap for the header h.
+func GetMeanGap(h *ledger.Header) ledger.Gap {
+	return (&decision{namedRounds: h.NamedRounds, gap: h.Gap}).getMeanGap()
+}
+
 // getLastKnownRound returns the last round whose rate no later header can change.
 func (d *decision) getLastKnownRound() uint64 { return max(d.getLastRound(), d.round+Lag) }
 
@@ -113,4 +118,13 @@ func (s *Schedule) GetRate(round uint64) (rate uint32, isKnown bool) {
 		return s.rates[s.rateCount-1].rate, false
 	}
 	return s.initialRate, isCurrent
+}
+
+// GetEnforcedRate is GetRate for a worker. After a restart it lacks older headers, which may still permit more.
+func (s *Schedule) GetEnforcedRate(round uint64) uint32 {
+	if s.decisions[0].height > uint64(s.rateCount) && round <= s.rates[s.rateCount-1].firstRound {
+		return s.initialRate
+	}
+	rate, _ := s.GetRate(round)
+	return rate
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"meridian.example/meridian/internal/protocol/admission"
 	"meridian.example/meridian/internal/protocol/clock"
 	"meridian.example/meridian/ledger"
 )
@@ -180,7 +181,7 @@ func (r *Recorder) RecordBlock(header *ledger.Header) {
 	r.entries.Add(float64(header.EntryCount))
 	r.participants.Set(float64(header.ParticipantCount))
 	r.allowance.Set(float64(header.Admission.Allowance))
-	r.stride.Set(header.Gap.GetRounds())
+	r.stride.Set(admission.GetMeanGap(header).GetRounds())
 }
 
 // voidCause is what a void round waited for.

@@ -102,8 +102,7 @@ func (s *Session) admitPart(kind node.Kind, header protocol.SubmissionHeader) (t
 		s.countedRound = header.Round
 		w.countLatePart(header, now)
 	}
-	rate, _ := w.schedule.GetRate(header.Round)
-	return r.collection, int(ledger.NewAdmission(rate).Allowance), nil
+	return r.collection, int(ledger.NewAdmission(w.schedule.GetEnforcedRate(header.Round)).Allowance), nil
 }
 
 // admitPart reports whether member may add a part of kind to r. It may add each once.
