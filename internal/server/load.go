@@ -23,8 +23,8 @@ const (
 	// minSlowDuration is the time from which one write to the disk, the stalls of one round or the
 	// delay of the typical heartbeat explain a symptom.
 	minSlowDuration = 100 * time.Millisecond
-	// toleratedSlowDivisor gives the share of a worker's transfers that may be slow without a lag.
-	toleratedSlowDivisor = 4
+	// These give the shares of a worker's transfers that may be slow without a lag. Inbound ones include distant members.
+	outboundSlowDivisor, inboundSlowDivisor = 4, 2
 )
 
 // loadMonitor is what the server knows about its own resources.
@@ -81,7 +81,7 @@ func (s *Server) isSaturated() bool {
 }
 
 // computeLinkLag expresses the excess of slow transfers as a part of roundDuration.
-func computeLinkLag(backlog worker.Backlog, roundDuration time.Duration) time.Duration {
+func computeLinkLag(backlog worker.Backlog, toleratedSlowDivisor int, roundDuration time.Duration) time.Duration {
 	excessCount := backlog.SlowCount - max(2, backlog.TotalCount/toleratedSlowDivisor)
 	return roundDuration * time.Duration(max(0, excessCount)) / time.Duration(max(1, backlog.TotalCount))
 }
@@ -90,10 +90,10 @@ func computeLinkLag(backlog worker.Backlog, roundDuration time.Duration) time.Du
 func (s *Server) measureLag() time.Duration {
 	m, roundDuration := &s.diagnostics.loadMonitor, s.tip.Configuration.Parameters.RoundDuration
 	inbound, outbound := s.worker.MeasureBacklog()
-	linkLag := computeLinkLag(outbound, roundDuration)
+	linkLag := computeLinkLag(outbound, outboundSlowDivisor, roundDuration)
 	// Peers measure a stall themselves, and its effect on the parts of a round must not count again.
 	if s.options.Host.Now()-m.stallTime > roundDuration {
-		linkLag = max(linkLag, computeLinkLag(inbound, roundDuration))
+		linkLag = max(linkLag, computeLinkLag(inbound, inboundSlowDivisor, roundDuration))
 	}
 	m.wasLinkSlow = m.wasLinkSlow || linkLag > 0 || s.hasJoinedRounds && s.detector.GetGroupsWithoutQuorum()>>s.identity.Self.Group&1 != 0
 	return max(linkLag, m.computeLag)

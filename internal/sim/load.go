@@ -20,6 +20,8 @@ const (
 	realLinkRate, realProcessorRate = 125e6, 400e6
 	// After the loss of one server, a scaled roster's submissions need these shares of the others' resources.
 	provisionedLinkUse, provisionedProcessorUse = 0.6, 0.4
+	// A link is provisioned for at least minProvisionedSize bytes per member and round, since it also carries the blocks.
+	minProvisionedSize = 13000
 	// The cluster starts within startupDuration. Its needs are then measured for needDuration.
 	startupDuration, needDuration = 8 * time.Second, 4 * time.Second
 	loadRequestInterval           = 300 * time.Millisecond
@@ -108,8 +110,7 @@ func (s *simulation) resetByteCounts() {
 
 func (s *simulation) buildLoadCluster(scenario loadScenario) {
 	parameters := ledger.DefaultParameters()
-	// A submission of 13 KB keeps a scaled server's input above its output, from which its link is not derived.
-	parameters.ProjectionCount, parameters.CellCount, parameters.WriteCount, parameters.RoundCapacity = 2, 16, 5, 20
+	parameters.ProjectionCount, parameters.CellCount, parameters.WriteCount, parameters.RoundCapacity = 2, 16, 2, 20
 	s.buildLoadClusterWith(scenario, parameters)
 }
 
@@ -117,11 +118,11 @@ func (s *simulation) buildLoadClusterWith(scenario loadScenario, parameters ledg
 	s.buildCluster(ledgertest.Options{Seed: s.options.Seed, ReplicaCount: scenario.replicaCount, MemberCount: scenario.memberCount, Parameters: parameters})
 	s.network = network{maxDelay: time.Millisecond, maxQueuedFrames: transport.MaxQueuedFrames, hasPackets: true, isScaled: scenario.memberCount == scaledMemberCount}
 	submissionSize := submission.GetEarlySize(parameters) + submission.GetLateSize(parameters)
-	inputRate := float64(scenario.memberCount*submissionSize) / float64(scenario.replicaCount-1)
+	memberCount := float64(scenario.memberCount) / float64(scenario.replicaCount-1)
 	for _, m := range s.listByRole(RoleReplica) {
 		m.declaredRate, m.processor.rate = realLinkRate, realProcessorRate
 		if s.network.isScaled {
-			m.declaredRate, m.processor.rate = inputRate/provisionedLinkUse, inputRate/provisionedProcessorUse
+			m.declaredRate, m.processor.rate = memberCount*float64(max(submissionSize, minProvisionedSize))/provisionedLinkUse, memberCount*float64(submissionSize)/provisionedProcessorUse
 		}
 		m.egress.rate, m.ingress.rate = m.declaredRate, m.declaredRate
 	}

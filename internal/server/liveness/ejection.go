@@ -146,12 +146,17 @@ func (m *healthMonitor) measureServers() {
 	typical, isOverloaded := m.updateTypicalSample()
 	typicalPeak, typicalThroughput := d.GetTypicalDelay(), m.getTypicalThroughput()
 	serverCount := float64(len(m.listServers()))
-	hasSpare, isSaturated := len(m.selectEjected()) < m.countSpareServers() && m.hasHeadroom(serverCount/(serverCount-1)), !m.hasHeadroom(1)
+	ejected, isSaturated := m.selectEjected(), !m.hasHeadroom(1)
+	// A slow server can also take the place of one that has measured well since its ejection.
+	hasSpare := len(ejected) < m.countSpareServers() && m.hasHeadroom(serverCount/(serverCount-1)) ||
+		slices.ContainsFunc(ejected, func(id ledger.ServerID) bool {
+			return m.getRecord(id).isUp && now-m.getRecord(id).badTime > shortProbation
+		})
 	for _, id := range m.listServers() {
 		r, status := m.getRecord(id), d.GetStatus(id)
-		delay, incarnation := time.Duration(0), d.incarnation
+		delay, peakDelay, incarnation := time.Duration(0), time.Duration(0), d.incarnation
 		if p := d.findPeer(id); p != nil {
-			delay, incarnation = p.getCurrentDelay(now), p.latest.Sent.Incarnation
+			delay, peakDelay, incarnation = p.getCurrentDelay(now), p.delay.peak.getValue(now), p.latest.Sent.Incarnation
 		}
 		// A list can take longer than a heartbeat, and longer still to be verified.
 		if p := d.identity.Configuration.Parameters; delay > p.RoundDuration/5 || status.ListDelay+delay > p.SubmissionDeadline+protocol.GetListTimeout(p)*9/10 {
@@ -167,7 +172,7 @@ func (m *healthMonitor) measureServers() {
 			r.downTime = now
 		}
 		switch {
-		case isOverloaded && hasQuorum:
+		case isOverloaded && hasQuorum && peakDelay <= 2*typicalPeak+maxSample:
 			r.excess, r.badTime = 0, 0
 		case !hasQuorum:
 		case !r.isUp:

@@ -261,6 +261,19 @@ func TestMinorityNeitherEjectsNorNominates(t *testing.T) {
 	testutil.RequireEqual(t, "IsEjected", n.getReplica(2, 0).detector.IsEjected(aggregator), false)
 }
 
+func TestSlowServerReplacesAnEjectedOneThatMeasuresWell(t *testing.T) {
+	n := newTestNetwork()
+	first, second := n.getReplica(0, 3), n.getReplica(0, 4)
+	for _, r := range []*testReplica{first, second} {
+		n.runFor(shortProbation + time.Second)
+		r.lag = time.Second
+		n.runFor(time.Second)
+		r.lag = 0
+		ejections := [2]bool{n.getObserver().IsEjected(first.id), n.getObserver().IsEjected(second.id)}
+		testutil.RequireEqual(t, "IsEjected of both servers", ejections, [2]bool{r == first, r == second})
+	}
+}
+
 func TestOmissionOfALateListIsNoFault(t *testing.T) {
 	for listDelay, isFault := range map[time.Duration]bool{600 * time.Millisecond: true, 700 * time.Millisecond: false} {
 		n := newTestNetwork()

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -14,6 +15,8 @@ const (
 	minQueueDelay = 250 * time.Millisecond
 	// overloadMemory is the time for which a sign of overload counts.
 	overloadMemory = time.Second
+	// maxBriefDuration is the time after which signs of overload without a timely block are no stall.
+	maxBriefDuration = 5 * time.Second
 	// maxUnconfirmedPipeline is the longest pipeline that earlier blocks alone predict.
 	maxUnconfirmedPipeline = time.Second
 	// usualDeliveryDelay is the part of round.deliveryDelay that the distance of members explains.
@@ -40,6 +43,8 @@ type pace struct {
 	isSaturated, hasBacklog bool
 	// hasBacklog holds until backlogEndTime. Until overloadEndTime, a missing header is more likely late than lost.
 	backlogEndTime, overloadEndTime time.Time
+	// overloadStartTime is zero, or the first sign of overload since the latest timely block.
+	overloadStartTime time.Time
 	// fallbackShift is the value for protocol.Report.
 	fallbackShift uint8
 }
@@ -114,8 +119,10 @@ func (w *Worker) recordBlockTiming(header *ledger.Header) {
 	if r := w.rounds[header.Round]; r != nil && !r.listTime.IsZero() {
 		p.pipelines[0] = now.Sub(r.listTime)
 	}
-	p.overloadEndTime = time.Time{}
-	if w.schedule.IsPaced() {
+	if !w.schedule.IsPaced() && configuration.RoundAt(now) < w.schedule.GetLastNamedRound()-1 {
+		p.overloadStartTime = time.Time{}
+	}
+	if p.overloadEndTime = now; w.schedule.IsPaced() {
 		p.overloadEndTime = configuration.RoundStart(w.schedule.GetLastNamedRound()).Add(min(delay, protocol.GetReportDeadline(configuration.Parameters)))
 	}
 	w.setFallback(now)
@@ -152,7 +159,7 @@ func (w *Worker) setFallback(now time.Time) {
 	overdueRound := protocol.GetOverdueRound(w.identity.Configuration, now)
 	isOverdue := w.getLongestPipeline(now, false) > 0 && w.schedule.FindNextRound(w.pace.blockRound) <= overdueRound || w.schedule.FindNextRound(w.closedRound) <= overdueRound
 	if endTime := now.Add(overloadMemory); isOverdue && w.hasQueues() && endTime.After(w.pace.overloadEndTime) {
-		w.pace.overloadEndTime = endTime
+		w.pace.overloadStartTime, w.pace.overloadEndTime = cmp.Or(w.pace.overloadStartTime, now), endTime
 	}
 	switch parameters := w.identity.Configuration.Parameters; {
 	case now.Before(w.pace.overloadEndTime):
@@ -160,6 +167,9 @@ func (w *Worker) setFallback(now time.Time) {
 	case w.pace.collectDelay > getMaxCollectDelay(parameters) && w.pace.collectedRound > w.pace.blockRound:
 		// The rounds are lost, and the next ones would be too. Only a timely one shows that the overload has ended.
 		w.pace.fallbackShift = admission.GetFallbackShift(2 + uint64(w.pace.collectDelay/parameters.RoundDuration))
+	case !w.pace.overloadStartTime.IsZero() && w.pace.overloadEndTime.Sub(w.pace.overloadStartTime) > maxBriefDuration && w.pausedGroups == 0:
+		// The queues have drained only because members wait.
+		w.pace.fallbackShift = admission.MaxFallbackShift - 1
 	default:
 		w.pace.fallbackShift = 0
 	}
