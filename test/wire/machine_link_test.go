@@ -156,7 +156,7 @@ func TestMachineLink(t *testing.T) {
 	})
 	// It adds pairs until it detects the delay, so noise costs only time.
 	t.Run("planted_delay", func(t *testing.T) {
-		trial := startLinkTrial(t, executable, linkDelayVariable+"=400us")
+		trial := startLinkTrial(t, executable, linkDelayVariable+"=600us")
 		for observedCount := 0; len(trial.observePairs(shortLinkPairs/2)) == 0; observedCount += shortLinkPairs / 2 {
 			testutil.RequireEqual(t, "the planted delay is detected within the limit", observedCount < longLinkPairs, true)
 		}

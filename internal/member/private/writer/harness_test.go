@@ -60,6 +60,8 @@ type harness struct {
 	outboxState      *inbox.OutboxState
 	// readFileIdentity is Options.ReadFileIdentity.
 	readFileIdentity func(string) (string, error)
+	// replica is Options.Replica.
+	replica *Replica
 	// retainBlocks applies from the next replaceStore.
 	retainBlocks, pruneLimit uint64
 }
@@ -112,7 +114,7 @@ func (h *harness) openWriter() (err error) {
 	h.updateTime()
 	options := Options{
 		FS: h.disk, Store: h.store, Mailbox: new(mailbox.Mailbox), Genesis: h.chain.Genesis, Keyring: h.keyring, Random: h.random, Now: h.getTime, SignalWork: func() { h.hasWork = true },
-		IsPaused: func() bool { return h.isPaused }, OrderRecordsWithoutKey: h.orderSetting, MaxQueuedEntries: h.maxQueuedEntries, ReadFileIdentity: h.readFileIdentity,
+		IsPaused: func() bool { return h.isPaused }, OrderRecordsWithoutKey: h.orderSetting, MaxQueuedEntries: h.maxQueuedEntries, ReadFileIdentity: h.readFileIdentity, Replica: h.replica,
 		GetCurrentTip: func() (ledger.Tip, error) {
 			if h.isBehind {
 				return h.view.Tip, mailbox.ErrBehind
@@ -126,6 +128,7 @@ func (h *harness) openWriter() (err error) {
 		h.sent = must.Get(inbox.OpenSent(inbox.Options{
 			FS: h.sentDisk, Ledger: h.store, Genesis: h.chain.Genesis, Keyring: h.keyring, Logger: slog.New(slog.DiscardHandler), Outbox: h.outboxState,
 			FindOwnEntries:       func(block *ledger.Block) ([]archive.OwnEntry, error) { return h.writer.FindOwnEntries(block) },
+			GetScanLimit:         func() uint64 { return h.writer.GetKnownHeight() },
 			ListLostSecretRanges: func() ([]archive.Gap, error) { return h.writer.ListLostSecretRanges() },
 		}))
 		options.GetArchive = func() *archive.Archive {

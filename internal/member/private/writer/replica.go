@@ -37,8 +37,8 @@ type Replica struct {
 // Watermark is what a follower needs besides the leader's outbox.
 type Watermark struct {
 	_ struct{} `cbor:",toarray"`
-	// The outbox has the request of every entry that any machine has saved up to Height. Those of the packs that began
-	// up to RecoveryHeight are complete or dissolved.
+	// The outbox has the request of every entry that any machine has saved up to Height. The packs that began
+	// up to RecoveryHeight are complete or dissolved by Height.
 	Height, RecoveryHeight uint64
 	// Only the leader has written from above BarrierHeight up to ExclusiveHeight. Both are 0 before its barrier.
 	BarrierHeight, ExclusiveHeight uint64
@@ -108,18 +108,16 @@ func (s *sender) followLeader(view *mailbox.View) {
 	if mark == nil || mark == s.watermark {
 		return
 	}
-	if previous := s.watermark; previous != nil && s.recovery.height >= previous.Height {
-		s.recovery.isIdle = false
+	state := &s.recovery
+	if previous := s.watermark; previous != nil && state.height >= previous.Height {
+		state.isIdle = false
+		maps.DeleteFunc(state.reader.incomplete, func(_ seal.PackID, p *ownPack) bool { return p.firstHeight <= previous.RecoveryHeight })
 	}
 	s.watermark = mark
 	s.knownHeight.Store(max(s.knownHeight.Load(), mark.Height))
 	s.takePendingRequests()
 	s.markOfferedRequests(mark)
 	s.coverage.adoptTerm(mark)
-	state := &s.recovery
-	maps.DeleteFunc(state.reader.incomplete, func(_ seal.PackID, p *ownPack) bool {
-		return state.height >= mark.RecoveryHeight && p.firstHeight <= mark.RecoveryHeight
-	})
 	maps.DeleteFunc(s.queue.runs, func(_ string, r *run) bool { return len(r.positions) == 0 && r.height+idleRunBlockCount < state.height })
 }
 
