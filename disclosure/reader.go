@@ -18,11 +18,10 @@ import (
 // Whitespace is free, and so is the order of fields inside a message. The four top-level
 // fields must be in alphabetical order, as [Writer] leaves them.
 func Verify(genesis *ledger.Genesis, input io.Reader, visit func(Record) error) (*ledger.Checkpoint, error) {
-	return newReader(input, ledger.MaxDocumentSize).verifyFile(genesis, func(_ *Message, claim *Claim) error { return visit(claim.Record) })
+	return newReader(input, ledger.MaxDocumentSize).verifyFile(newVerifier(genesis), func(_ *Message, claim *Claim) error { return visit(claim.Record) })
 }
 
-func (r reader) verifyFile(genesis *ledger.Genesis, visit func(*Message, *Claim) error) (*ledger.Checkpoint, error) {
-	v := newVerifier(genesis)
+func (r reader) verifyFile(v *verifier, visit func(*Message, *Claim) error) (*ledger.Checkpoint, error) {
 	if err := r.readPreamble(v.ledgerID); err != nil {
 		return nil, err
 	}
@@ -36,7 +35,7 @@ func (r reader) verifyFile(genesis *ledger.Genesis, visit func(*Message, *Claim)
 			return nil, fmt.Errorf("disclosure's messages[%d]: %w", index, err)
 		}
 		for _, claim := range message.Records {
-			claim.Certification, claim.IsCommitmentOnly = v.checkpoint.GetCertification(genesis), claim.Pack != nil
+			claim.Certification, claim.IsCommitmentOnly = v.checkpoint.GetCertification(v.genesis), claim.Pack != nil
 			if err := r.visitClaim(&claim, func() error { return visit(message, &claim) }); err != nil {
 				return nil, err
 			}

@@ -17,12 +17,30 @@ const (
 )
 
 // VerifyShare is [Verify] for a file that another member has sent, and that a node reads unattended. It also
-// supplies the evidence for each record. The file must omit its transitions, which bounds the memory of a message.
-func VerifyShare(genesis *ledger.Genesis, input io.Reader, visit func(*Message, *Claim) error) error {
-	r := newReader(input, maxSharedMessageSize)
+// supplies the evidence for each record. history has every transition so far, and the file must omit them, so that
+// time and memory depend on its size alone.
+func VerifyShare(genesis *ledger.Genesis, history *ledger.History, input io.Reader, visit func(*Message, *Claim) error) error {
+	r, v := newReader(input, maxSharedMessageSize), &verifier{genesis: genesis, ledgerID: genesis.LedgerID(), ownHistory: history}
 	r.checkMessage = checkSharedMessage
-	_, err := r.verifyFile(genesis, visit)
+	_, err := r.verifyFile(v, visit)
 	return err
+}
+
+// rewindOwnHistory sets checkpoint and history for m.
+func (v *verifier) rewindOwnHistory(m *Message) error {
+	var sequence int
+	for index := range m.Headers { // The last is the highest, or VerifyInclusion fails.
+		var err error
+		if sequence, err = v.ownHistory.CheckPosition(&m.Headers[index].Header); err != nil {
+			return err
+		}
+	}
+	if v.history == nil || v.history.GetConfiguration().Sequence != uint64(sequence) {
+		v.history = v.ownHistory.Rewind(sequence)
+	}
+	last := m.GetLastHeader()
+	v.checkpoint = ledger.Checkpoint{Transitions: v.ownHistory.ListTransitions(last.Header.Height), Header: last.Header, Certificate: last.Certificate}
+	return nil
 }
 
 // checkSharedMessage refuses the JSON of a message that decoding would expand a hundredfold.

@@ -17,6 +17,8 @@ type verifier struct {
 	genesis  *ledger.Genesis
 	ledgerID ledger.Hash
 	history  *ledger.History
+	// ownHistory is nil unless the verifier has the chain's transitions, and ignores those of the file.
+	ownHistory *ledger.History
 	// checkpoint and lastEntry locate the latest message.
 	checkpoint ledger.Checkpoint
 	lastEntry  ledger.IncludedEntry
@@ -111,6 +113,26 @@ func (v *verifier) verifyReleasedMessage(m *Message) error {
 // verifyPosition checks that the entries are saved, and leaves history at the
 // configuration that certified the last of them.
 func (v *verifier) verifyPosition(m *Message) error {
+	advanceHistory := v.applyListedTransitions
+	if v.ownHistory != nil {
+		advanceHistory = v.rewindOwnHistory
+	}
+	if err := advanceHistory(m); err != nil {
+		return err
+	}
+	if err := v.history.VerifyInclusion(&m.Inclusion); err != nil {
+		return err
+	}
+	entry := m.GetLastEntry()
+	if entry.ComparePosition(v.lastEntry) <= 0 {
+		return errors.New("it is repeated or out of ledger order")
+	}
+	v.lastEntry = entry
+	return nil
+}
+
+// applyListedTransitions sets checkpoint and history for m.
+func (v *verifier) applyListedTransitions(m *Message) error {
 	header, previous := m.GetLastHeader(), &v.checkpoint.Header
 	omitted, err := v.genesis.GetTrustedTransitions(len(v.checkpoint.Transitions), m.OmittedTransitionCount)
 	if err != nil {
@@ -123,18 +145,7 @@ func (v *verifier) verifyPosition(m *Message) error {
 		return fmt.Errorf("its block and block %d of the previous message are not in one chain", previous.Height)
 	}
 	v.checkpoint = ledger.Checkpoint{Transitions: append(v.checkpoint.Transitions, m.Transitions...), Header: header.Header, Certificate: header.Certificate}
-	if err := v.applyTransitions(); err != nil {
-		return err
-	}
-	if err := v.history.VerifyInclusion(&m.Inclusion); err != nil {
-		return err
-	}
-	entry := m.GetLastEntry()
-	if entry.ComparePosition(v.lastEntry) <= 0 {
-		return errors.New("it is repeated or out of ledger order")
-	}
-	v.lastEntry = entry
-	return nil
+	return v.applyTransitions()
 }
 
 // applyTransitions advances history to the configuration that certified the checkpoint.

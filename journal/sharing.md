@@ -9,7 +9,11 @@
 | One record for each proof | A proof can exceed a record's size, a share would have many statuses, and proofs of one pack repeat its header. |
 | **One document that holds the disclosure** | Chosen. It needs no new format, and the recipient runs the public verifier. |
 
-The share omits every transition, and the recipient verifies it with its own chain as the trusted checkpoint. Its size then does not grow with the roster's history, and retired server keys forge nothing.
+The share omits every transition, and the recipient verifies it against its own. Its size then does not grow with the roster's history, and retired server keys forge nothing outside their own rounds.
+
+My first version passed the recipient's chain to the public verifier as a trusted checkpoint, which replays every transition twice. With 6,000 members and 200 admissions, scanning a share of one record took 1.04, 1.12 and 1.27 s, and a hostile member
+can send four shares a second: it could have stalled any inbox. The scan already has the verified history, so that now keeps what each transition replaced, and rewinds the roster to a proof's block without checking a signature again.
+That takes 2.9, 3.8 and 4.3 ms (`BenchmarkScanOfAShare`, alternately on one core of an AMD EPYC).
 
 ## In the recipient's archive
 
@@ -29,4 +33,4 @@ The evidence is stored as blobs, and not as entries and headers: a rollback and 
 | 20 events that were posted one by one | 93 KB | 10.0 s |
 | The whole list | 3.9 MB | Queued after 1.2 s; a quarter was saved after 57 s |
 
-What stands in the way: a proof is mostly hashes and signatures, which do not compress. Each share also makes the recipient verify the chain's transitions once, which a hostile member can repeat for two entries; blocking ends that.
+What stands in the way: a proof is mostly hashes and signatures, which do not compress.

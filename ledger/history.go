@@ -15,6 +15,9 @@ type History struct {
 	// positions, whose configurations have no members.
 	tip          Tip
 	replacedTips []Tip
+	// transitions[i] follows replacedTips[i], and rosterChanges[i] reverses it.
+	transitions   []*Block
+	rosterChanges []rosterChange
 	// retiredKeys holds the former signing keys of each member index.
 	retiredKeys map[uint32][]PublicKey
 	// verifiedHeaders are those of the latest successful VerifyInclusion under tip.
@@ -36,14 +39,14 @@ func (h *History) ApplyTransitions(blocks ...*Block) error {
 		if err != nil {
 			return err
 		}
-		replaced, c := h.tip, h.tip.Configuration
-		for index, member := range c.Members {
+		replaced, change := h.tip, compareRosters(h.tip.Configuration.Members, next.Configuration.Members)
+		for index, member := range change.previousMembers {
 			if member.PublicKey != next.Configuration.Members[index].PublicKey {
-				h.retiredKeys[uint32(index)] = append(h.retiredKeys[uint32(index)], member.PublicKey)
+				h.retiredKeys[index] = append(h.retiredKeys[index], member.PublicKey)
 			}
 		}
-		replaced.Configuration = &Configuration{Sequence: c.Sequence, Parameters: c.Parameters, Groups: c.Groups, trusted: c.trusted, successions: c.successions}
-		replaced.Configuration.hash.getValue(c.Hash)
+		replaced.Configuration = replaced.Configuration.copyForVerification(nil)
+		h.transitions, h.rosterChanges = append(h.transitions, block), append(h.rosterChanges, change)
 		h.tip, h.replacedTips, h.verifiedHeaders = next, append(h.replacedTips, replaced), nil
 	}
 	return nil

@@ -50,39 +50,14 @@ type shareImport struct {
 // importShare archives the records of a share with a complete content, up to the first that is not proved. The share
 // itself is listed only if there is such a record, and then follows the others.
 func (t *Transaction) importShare(share *storedRecord, from sender, to *delivery) error {
-	checkpoint, err := t.readCheckpoint(share.MessageOffset)
-	if err != nil {
-		return err
-	}
 	i := &shareImport{Transaction: t, share: share, from: from, to: to}
 	_, content, err := itemFinder(i.findContentItem).openContent(share)
 	if err != nil {
 		return err
 	}
-	genesis, err := t.base.archive.options.Genesis.WithTrustedCheckpoint(checkpoint)
-	if err == nil {
-		err = disclosure.VerifyShare(genesis, content, i.addClaim)
-	}
+	err = disclosure.VerifyShare(t.base.archive.options.Genesis, t.History, content, i.addClaim)
 	share.Cursor, share.Details.IsIncomplete, share.Details.IsUnlisted = to.takeCursor(), err != nil, err == nil
 	return i.storageErr
-}
-
-// readCheckpoint returns the checkpoint of a message's first entry. It has the transitions that a share omits.
-func (t *Transaction) readCheckpoint(messageOffset int64) (*ledger.Checkpoint, error) {
-	message, err := t.base.log.readMessage(messageOffset)
-	if err != nil {
-		return nil, err
-	}
-	entry, err := t.base.log.readEntry(message.EntryOffsets[0])
-	if err != nil {
-		return nil, err
-	}
-	header, err := t.base.log.readHeader(entry.HeaderOffset)
-	if err != nil {
-		return nil, err
-	}
-	transitions := t.base.archive.options.Ledger.GetTransitions(header.Header.Height)
-	return &ledger.Checkpoint{Transitions: transitions, Header: header.Header, Certificate: header.Certificate}, nil
 }
 
 func (i *shareImport) noteFailure(err error) error {

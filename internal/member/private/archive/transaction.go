@@ -38,8 +38,10 @@ type Chain struct {
 type Transaction struct {
 	// Coverage is committed with the records. The caller modifies it.
 	Coverage Coverage
-	// OwnName, which the caller sets, is the member's. An inbox takes none of its own records from a share.
+	// The caller sets OwnName and History for the shares that an inbox verifies. It takes none of the member's own
+	// records from them. History has the transitions before the block that is being added.
 	OwnName string
+	History *ledger.History
 
 	base     *snapshot
 	logSize  int64

@@ -45,7 +45,7 @@ func (l testLedger) saveEach(author uint32, recipient int, records ...seal.Recor
 	return records[len(records)-1].ComputeID(l.Tip().LedgerID, author)
 }
 
-func listAllRecords(t *testing.T, reader archive.Reader, query archive.Query) []archive.SavedRecord {
+func listAllRecords(t testing.TB, reader archive.Reader, query archive.Query) []archive.SavedRecord {
 	return must.Get(reader.ReadPage(t.Context(), query, math.MaxInt, math.MaxInt)).Records
 }
 
@@ -87,7 +87,7 @@ func TestHostileAuthorCannotChangeOrMultiplyADocument(t *testing.T) {
 }
 
 // discloseAll returns the disclosure of the matches of query, as a share has it.
-func discloseAll(t *testing.T, reader archive.Reader, query archive.Query) []byte {
+func discloseAll(t testing.TB, reader archive.Reader, query archive.Query) []byte {
 	var file bytes.Buffer
 	must.Succeed(reader.WithTrustedHeight(math.MaxUint64).WriteDisclosure(&file, reader.Search(t.Context(), query)))
 	return file.Bytes()

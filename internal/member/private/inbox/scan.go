@@ -121,7 +121,7 @@ func (s *Scanner) scanNextBlocks(transaction *archive.Transaction) (err error) {
 		return err
 	}
 	s.ownName = s.findOwnName(tip.Configuration)
-	transaction.OwnName = s.ownName
+	transaction.OwnName, transaction.History = s.ownName, s.roster.History
 	timeline := ledger.NewTimeline(s.options.Genesis, s.options.Ledger.GetTransitions(height))
 	for _, block := range blocks {
 		if err := s.archiveBlock(transaction, block, timeline); err != nil {
