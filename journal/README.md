@@ -103,6 +103,7 @@ and later pages can replace it. [docs/](../docs) describes the product. All revi
 - [Constant work: a failure must not add load](constant-work.md)
 - [Datagrams or TCP for distant members](datagrams.md)
 - [A transport for far members at the world load](far-transport.md)
+- [Datagrams below the frame interface](datagram-wiring.md)
 - [When early parts leave](early-part-phase.md)
 - [A server's work per byte](public-frames.md)
 - [A member's processor time](member-processor-time.md)

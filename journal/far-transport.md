@@ -1,6 +1,6 @@
 # A transport for far members at the world load
 
-**Decision: fixed-rate datagrams with erasure coding, keyed by the existing TLS connection.** `internal/transport/datagram` has them. No node uses it yet.
+**Decision: fixed-rate datagrams with erasure coding, keyed by the existing TLS connection.** This page compares a prototype with TCP. [The product's version](datagram-wiring.md) delivers in order, and has other rules for its rate.
 
 ## Problem
 
@@ -99,7 +99,7 @@ A rate that fits the member's link is better than any rule: 6 Mbit/s per session
 - We expected segmentation offload to decide the cost. Behind the emulator, datagrams without it are still cheaper than any TCP that keeps up.
 - Treating loss behind a queue as congestion seemed to make the flow like TCP only when it should be. But any neighbour's download makes a queue, and the random loss then counts.
 
-## What the wiring needs
+## What the wiring needed
 
 1. **Negotiation.** A member with a long path asks for datagrams on its TLS connection, and returns to TCP when no report arrives, as behind a firewall or on a path with an MTU below 1,494. The choice must depend only on public state.
    Control frames, summaries and catch-up stay on TCP, unless their retransmissions prove to be the tail. Operators open the same port for UDP.
@@ -112,4 +112,4 @@ A rate that fits the member's link is better than any rule: 6 Mbit/s per session
 
 Not measured: a real network card, a real path, IPv6, more than 450 sessions, and random loss above 2%, at which the rate collapses as TCP's does.
 
-The TCP path is `test/network/transports/striped` at commit 148b920.
+The prototype and the experiment are at commit ae53890, and the TCP path is `test/network/transports/striped` at commit 148b920.

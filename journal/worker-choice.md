@@ -76,6 +76,14 @@ Two mechanisms probably explain the tail:
 
 Selecting the shorter backlog when both connections have one showed no gain, and was dropped. Its one run had a median of 278 participants and did not finish, beside the run of 33 s with 280.
 
+### With datagrams the tail is gone
+
+At ae53890 the scenario did not finish on eight cores: a far process fell 90 s behind, and the participants stayed at 150 to 210. At 314391d, which still had the hold rule, ten cores gave a far p99 of 3.07 s over TCP,
+and 1.83 s with [datagrams](datagram-wiring.md), with all 300 members in every round. So the hold rule alone makes no tail.
+
+Over TCP the servers' links were 79% full, a block took 1.3 s, and most rounds lacked a far member or waited for one. That leaves no slack, and we infer that a shortage of processors, which the router shares, then starts the collapse.
+Each figure is one run. We did not vary the cores alone, and did not trace the single member of 9d22ea3.
+
 ## Other causes of changes
 
 | Cause | Fix |

@@ -3,7 +3,7 @@
 //
 // A connection has three layers. connection.go holds the send queue and the life
 // cycle, frame.go converts between frames and the TLS byte stream, and socket.go
-// batches the system calls below TLS. An idle connection has one goroutine, the
+// batches the system calls below TLS. On a long path, carrier.go replaces the last. An idle connection has one goroutine, the
 // reader. Writers are shared (writers.go), and exist only while frames are queued.
 package transport
 

@@ -212,6 +212,7 @@ Each page has the finder, the symptom, the cause, the fix, the test and the cost
 - [Members left workers that were only slow](worker-changes-under-overload.md)
 - [Members sent one entry a round if rounds were short](rate-history.md)
 - [Members stayed on isolated servers](isolated-servers.md)
+- [Members that had fallen behind never caught up](members-stay-behind.md)
 - [Merged and resealed records lost their proofs of authorship with the outbox](sealing-nonce.md)
 - [No alert fired for a member's full disk](stored-height-alert.md)
 - [No flag read a file with a total and a doubtful record](csv-record-lines.md)

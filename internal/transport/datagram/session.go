@@ -1,5 +1,5 @@
 // Package datagram carries a stream of frames over a long, lossy path, on which a TCP connection is too
-// slow and every loss costs a round trip. journal/far-transport.md has the measurements.
+// slow and every loss costs a round trip. journal/datagram-wiring.md has the measurements.
 //
 // A frame is divided into blocks, and a block into shards with Reed-Solomon parity, so light loss
 // delays nothing. Heavier loss is repaired from the receiver's reports. Blocks are delivered once and
