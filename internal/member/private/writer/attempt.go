@@ -180,7 +180,11 @@ func (s *sender) collectTakenOffer() {
 	if s.plan.offer == nil || s.mailbox.HasOffer(s.plan.offer) {
 		return
 	}
-	for _, taken := range s.plan.prepared[:s.plan.offer.GetTakenCount()] {
+	takenCount := s.plan.offer.GetTakenCount()
+	if takenCount == 0 { // The share names other keys than the offer.
+		s.rule.CancelRounds(s.plan.round)
+	}
+	for _, taken := range s.plan.prepared[:takenCount] {
 		if p := taken.entry.pack; p != nil {
 			s.queue.setEntryState(taken.entry, entryInFlight)
 			s.inFlight = append(s.inFlight, attempt{entry: taken.entry, round: s.plan.round, height: s.plan.height})
