@@ -4,6 +4,7 @@ package membertest
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -29,6 +30,10 @@ type Group struct {
 	DialErr  error
 	// EditReport, if not nil, changes each report.
 	EditReport func(*protocol.Report)
+	// Delay holds back each frame to the member. It must not decrease.
+	Delay time.Duration
+	// WithholdsBlocks makes all reports name height 0, and leaves block requests unanswered.
+	WithholdsBlocks bool
 }
 
 // Servers certifies a block for each round in which the member submits.
@@ -51,6 +56,14 @@ type Servers struct {
 
 	t         testing.TB
 	dialCount int
+	delayed   []delayedFrame
+}
+
+type delayedFrame struct {
+	connection *nodetest.Connection
+	kind       node.Kind
+	body       []byte
+	dueTime    time.Duration
 }
 
 // NewServers returns the servers of a new ledger.
@@ -72,6 +85,13 @@ func BuildBlock(tip ledger.Tip, round uint64, change *ledger.Change) *ledger.Blo
 
 // RunTick calls the member's tick, answers what it sent, and advances the clock to its next one.
 func (s *Servers) RunTick(tick func() (time.Duration, error)) {
+	s.delayed = slices.DeleteFunc(s.delayed, func(frame delayedFrame) bool {
+		isDue := frame.dueTime <= s.Host.Elapsed
+		if isDue && !frame.connection.IsClosed {
+			testutil.RequireSuccess(s.t, frame.connection.DeliverFrame(frame.kind, frame.body))
+		}
+		return isDue
+	})
 	delay := must.Get(tick())
 	for index, connection := range s.Host.Dialed {
 		group := s.findGroup(connection.Endpoint.Address)
@@ -83,7 +103,7 @@ func (s *Servers) RunTick(tick func() (time.Duration, error)) {
 		for _, frame := range connection.Sent {
 			s.Trace = append(s.Trace, fmt.Sprintf("%v %d %d %x %d", s.Host.Elapsed, index, frame.Kind, frame.Prefix, frame.Size()))
 			switch {
-			case group.IsSilent || connection.IsClosed:
+			case group.IsSilent || connection.IsClosed || group.WithholdsBlocks && frame.Kind == protocol.KindBlockRequest:
 			case frame.Kind == protocol.KindBlockRequest:
 				s.answerBlockRequest(connection, frame)
 			case frame.Kind == protocol.KindLatePart:
@@ -91,6 +111,9 @@ func (s *Servers) RunTick(tick func() (time.Duration, error)) {
 			}
 		}
 		connection.Sent = nil
+	}
+	for _, frame := range s.delayed {
+		delay = min(delay, frame.dueTime-s.Host.Elapsed)
 	}
 	s.Host.Elapsed += max(delay, time.Microsecond)
 }
@@ -106,6 +129,10 @@ func (s *Servers) findGroup(address string) Group {
 }
 
 func (s *Servers) deliverFrame(connection *nodetest.Connection, kind node.Kind, body []byte) {
+	if delay := s.findGroup(connection.Endpoint.Address).Delay; delay > 0 {
+		s.delayed = append(s.delayed, delayedFrame{connection, kind, body, s.Host.Elapsed + delay})
+		return
+	}
 	testutil.RequireSuccess(s.t, connection.DeliverFrame(kind, body))
 }
 
@@ -168,6 +195,9 @@ func (s *Servers) answerSubmission(connection *nodetest.Connection, group Group,
 	report.Height = s.Ledger.Tip.Height
 	if self, _ := s.Ledger.Tip.Configuration.FindServer(connection.Endpoint.RemoteKey); s.PausedGroups != 0 {
 		report.Ejected.Add(self)
+	}
+	if group.WithholdsBlocks {
+		report.Height, announcement, stripe = 0, nil, nil
 	}
 	if group.EditReport != nil {
 		group.EditReport(&report)
