@@ -49,6 +49,8 @@ var removals = []removal{
 		"internal/member/public/session_keys.go", "isFinal && k.selected.round == round", "$0 && false"),
 	newRemoval("keys change without limit", "internal/member/public", "TestGroupCannotRepeatTheWritersWork",
 		"internal/member/public/session_keys.go", "k.changeCount+1", "0"),
+	newRemoval("a muted member counts", "internal/member/public", "TestMemberThatDelayedFramesMuteIsNoParticipant",
+		"internal/member/public/session_keys.go", "n.withholdIfMuted(number)", "$0 && false"),
 	newRemoval("keys change while a dial pauses the writer", "internal/member/public", "TestKeyChangeDuringADialPauseIsAMiss",
 		"internal/member/public/session_keys.go", "k.changedRound == selected.round", "$0 && false"),
 	newRemoval("the latest frame always wins", "test/adversary", "TestOneServerWithOtherKeysCostsNoRound",
