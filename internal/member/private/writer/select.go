@@ -78,6 +78,6 @@ func (p *planner) selectEntries(writeCount int) ([]entry, error) {
 	selectPriority(priorityBatch, sharedCount-tombstoneCount)
 	shared := slices.Concat(p.selected[priorityTombstone], p.selected[priorityBatch])
 	_, listCount := p.rule.DivideWrites(writeCount, singleCount, writeCount)
-	transferred, transferErr := p.selectTransfers(listCount - len(shared))
+	transferred, transferErr := p.selectTransfers(min(listCount, writeCount-singleCount) - len(shared))
 	return slices.Concat(p.selected[prioritySingle], shared[:min(len(shared), sharedCount)], transferred), cmp.Or(err, transferErr)
 }

@@ -111,6 +111,13 @@ func TestDocumentUsesOnlySpareWrites(t *testing.T) {
 	testutil.RequireEqual(t, "state of the large document", must.Get(h.writer.GetStatus(largeID)).State.IsFinal(), false)
 }
 
+func TestDocumentGetsNoWriteOfARoundThatSinglesFill(t *testing.T) {
+	h := newArchiveHarness(t)
+	h.submitDocument(newDocument("bill.pdf", 50_000))
+	h.submitUnorderedEntries("single", 8)
+	testutil.RequireEqual(t, "entries of the round", h.runRounds(1), 8)
+}
+
 func TestRecipientOfADocumentDoesNotSeeOneOtherWriteARound(t *testing.T) {
 	h := newArchiveHarness(t)
 	h.submitDocument(newDocument("bill.pdf", document.ChunkSize))
