@@ -61,4 +61,6 @@ All processes on one host, with 1-second rounds: `BenchmarkFailover` and `Benchm
 ## Tests
 
 `replication` runs seeded schedules of kills, freezes, partitions, power losses, and old and empty disks, and detects four planted bugs.
+The writer's `TestRandomFailoversLoseAndRepeatNothing` does the same to two writers. It found that a follower forgot packs and runs too early, which left
+records `submitted` there, and once broke the order after a takeover. The watermark now names the open runs.
 `test/machines` follows the manual on real processes under load. `TestMachineLink` in `test/wire` compares the link in busy and idle periods, and detects a planted delay.

@@ -16,8 +16,8 @@ import (
 	"meridian.example/meridian/internal/member/private/release"
 )
 
-// idleRunBlockCount is the number of blocks after which a follower forgets a run without an unsaved position. A
-// later pack of that run can only make it fill a position twice.
+// idleRunBlockCount is the number of blocks after which a follower forgets a run that the leader has closed. It
+// exceeds the lease of an earlier leader, whose last pack would make the run's saved positions look like holes.
 const idleRunBlockCount = 32
 
 // Replica makes a Writer one of several machines.
@@ -48,6 +48,7 @@ type Watermark struct {
 	// An incomplete pack does not tell its records. PackedSequences has the submissions in packs of several entries,
 	// and whether an entry of them is saved.
 	PackedSequences map[uint64]bool
+	OpenRuns        map[uint32]bool
 }
 
 func (s *sender) isFollower() bool { return s.replica != nil && !s.replica.IsLeader }
@@ -88,6 +89,10 @@ func (s *sender) GetWatermark() Watermark {
 	if mark.BarrierHeight = s.coverage.barrierHeight.Load(); mark.BarrierHeight > 0 {
 		mark.ExclusiveHeight = s.exclusiveHeight
 	}
+	mark.OpenRuns = map[uint32]bool{}
+	for _, r := range s.queue.runs {
+		mark.OpenRuns[r.id] = true
+	}
 	for _, gap := range coverage.Gaps {
 		mark.GapTime = max(mark.GapTime, getLastTime(gap))
 	}
@@ -112,13 +117,15 @@ func (s *sender) followLeader(view *mailbox.View) {
 	if previous := s.watermark; previous != nil && state.height >= previous.Height {
 		state.isIdle = false
 		maps.DeleteFunc(state.reader.incomplete, func(_ seal.PackID, p *ownPack) bool { return p.firstHeight <= previous.RecoveryHeight })
+		maps.DeleteFunc(s.queue.runs, func(_ string, r *run) bool {
+			return len(r.positions) == 0 && !previous.OpenRuns[r.id] && max(r.height, state.runHeight)+idleRunBlockCount < previous.Height
+		})
 	}
 	s.watermark = mark
 	s.knownHeight.Store(max(s.knownHeight.Load(), mark.Height))
 	s.takePendingRequests()
 	s.markOfferedRequests(mark)
 	s.coverage.adoptTerm(mark)
-	maps.DeleteFunc(s.queue.runs, func(_ string, r *run) bool { return len(r.positions) == 0 && r.height+idleRunBlockCount < state.height })
 }
 
 func (s *sender) markOfferedRequests(mark *Watermark) {

@@ -16,6 +16,9 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
+// The first seed found that a follower forgot an open run.
+const firstReplicaSeed = 79
+
 var replicaSeedCount = flag.Uint64("replica-seeds", 16, "number of schedules of TestRandomFailoversLoseAndRepeatNothing")
 
 // machinePair plays package replication between two Writers.
@@ -33,10 +36,10 @@ func transmit[T any](value *T) (received *T) {
 }
 
 // assignRoles reopens both writers, and brings the follower up to date.
-func (p *machinePair) assignRoles(minBarrierRound uint64) {
+func (p *machinePair) assignRoles() {
 	p.watermark = nil
 	p.leader.replica = &Replica{
-		IsLeader: true, MinBarrierRound: minBarrierRound, GetConfirmedHeight: func() uint64 { return p.leader.chain.Tip.Height },
+		IsLeader: true, GetConfirmedHeight: func() uint64 { return p.leader.chain.Tip.Height },
 		Replicate: func(delta *outbox.Delta, commit func() error) error {
 			return errors.Join(p.follower.writer.Merge(transmit(delta)), commit())
 		},
@@ -84,21 +87,65 @@ func (p *machinePair) failOver(random *rand.Rand) {
 	p.follower.view.NextRound = p.leader.view.NextRound
 	p.leader, p.follower = p.follower, p.leader
 	p.leader.requireSuccess(p.leader.writer.Close())
-	p.assignRoles(0)
+	p.assignRoles()
+}
+
+// otherSubmissions are public entries, and records and documents for member-3 under one ordering key.
+type otherSubmissions struct {
+	ids     []ledger.Hash
+	records []SubmissionInput
+}
+
+func (o *otherSubmissions) submitOne(h *harness, random *rand.Rand) {
+	input, content := newDocument(fmt.Sprint("file-", len(o.ids)), 1+random.IntN(60_000))
+	switch random.IntN(6) {
+	case 0:
+		input.Recipients, input.OrderingKey = []string{"member-3"}, "key"
+		o.ids, o.records = append(o.ids, h.submitDocument(input, content).ID), append(o.records, input)
+		return
+	case 1, 2:
+		input = newPublic(input.IdempotencyKey, "")
+	default:
+		input = SubmissionInput{Recipients: []string{"member-3"}, OrderingKey: "key", Body: content[:len(content)/30+1], IdempotencyKey: input.IdempotencyKey}
+		o.records = append(o.records, input)
+	}
+	if random.IntN(2) == 0 {
+		input.IdempotencyKey = ""
+	}
+	o.ids = append(o.ids, h.submitAll(input)...)
+}
+
+func (o *otherSubmissions) checkSaved(p *machinePair) {
+	for _, id := range o.ids {
+		p.expectState(id, StateSaved)
+	}
+	for _, record := range p.leader.expectInbox(p.leader.chain.Members[3], o.records...) {
+		testutil.RequireEqual(p.leader.t, "a document is incomplete", record.IsIncomplete, false)
+	}
+}
+
+func (p *machinePair) expectState(id ledger.Hash, expected State) {
+	p.leader.t.Helper()
+	testutil.RequireEqual(p.leader.t, "height on the follower", p.follower.expectState(id, expected, "").Location.Height, p.leader.expectState(id, expected, "").Location.Height)
 }
 
 func TestRandomFailoversLoseAndRepeatNothing(t *testing.T) {
 	t.Parallel()
 	const recipientCount = 3
-	for seed := range *replicaSeedCount {
+	for index := range *replicaSeedCount {
+		seed := firstReplicaSeed + index
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			p, random := &machinePair{leader: newHarnessWithOrderSetting(t, nil)}, rand.New(rand.NewPCG(seed, 0))
 			p.follower = p.leader.startSecondProcess(memfs.New(seed))
-			p.assignRoles(0)
+			p.assignRoles()
 			var records []SubmissionInput
 			var ids, cancelledIDs, keptIDs []ledger.Hash
+			var others otherSubmissions
 			for step := range 60 {
+				if seed%2 == 0 && random.IntN(4) == 0 {
+					others.submitOne(p.leader, random)
+				}
 				switch action := random.IntN(20); {
 				case action < 7:
 					batch := make([]SubmissionInput, max(1, random.IntN(9)-4))
@@ -144,8 +191,9 @@ func TestRandomFailoversLoseAndRepeatNothing(t *testing.T) {
 				} else {
 					expected, saved = StateSaved, append(saved, records[index])
 				}
-				testutil.RequireEqual(t, "height on the follower", p.follower.expectState(id, expected, "").Location.Height, p.leader.expectState(id, expected, "").Location.Height)
+				p.expectState(id, expected)
 			}
+			others.checkSaved(p)
 			p.leader.expectInboxesInOrder(saved, recipientCount)
 			testutil.RequireEqual(t, "queued requests of the follower", p.follower.writer.GetQueuedCount(), 0)
 		})
