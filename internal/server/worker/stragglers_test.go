@@ -61,3 +61,42 @@ func TestIdleReplicaDelaysNoRound(t *testing.T) {
 		testutil.RequireEqual(t, fmt.Sprintf("empty round beside %d workers is due at the earliest close", workerCount), w.isRoundDue(9, earliestClose), expected)
 	}
 }
+
+func TestMembersThatMissDeadlinesHoldNoRoundOpen(t *testing.T) {
+	const memberCount, firstRound = 1200, 10
+	for name, test := range map[string]struct {
+		lateCount int
+		// meetsDeadline applies to the late members, by round.
+		meetsDeadline func(round uint64) bool
+		// expected has, for each round, whether it closes early.
+		expected string
+	}{
+		"always overdue":           {40, func(uint64) bool { return false }, "-yyyyyyy"},
+		"too many":                 {151, func(uint64) bool { return false }, "--------"},
+		"slow within the deadline": {40, func(uint64) bool { return true }, "--------"},
+		"slow again":               {40, func(round uint64) bool { return round > 11 }, "-yy-----"},
+		"one slow member":          {1, func(uint64) bool { return true }, "yy------"},
+		"one that is overdue once": {1, func(round uint64) bool { return round != 13 }, "yy------"},
+		"one that turns overdue":   {1, func(round uint64) bool { return round < 13 }, "yy---yyy"},
+	} {
+		w, getLastInstant := newClosingWorker()
+		var actual string
+		for number := uint64(firstRound); number < firstRound+8; number++ {
+			r := &round{members: map[uint32]memberState{}, arrivedCount: memberCount - test.lateCount}
+			for member := range memberCount {
+				r.members[uint32(member)] = memberState{hasLatePart: member >= test.lateCount, hasArrived: member >= test.lateCount}
+			}
+			w.rounds[number] = r
+			isEarly := w.canCloseEarly(number, r, 70*time.Millisecond)
+			actual += map[bool]string{false: "-", true: "y"}[isEarly]
+			for member := uint32(0); member < uint32(test.lateCount) && test.meetsDeadline(number); member++ {
+				if isEarly {
+					w.recordStraggler(member, protocol.KindLatePart, number, getLastInstant(number))
+				} else {
+					r.members[member] = memberState{hasLatePart: true, hasArrived: true}
+				}
+			}
+		}
+		testutil.RequireEqual(t, "early closes with "+name, actual, test.expected)
+	}
+}
