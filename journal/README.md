@@ -123,6 +123,7 @@ and later pages can replace it. [docs/](../docs) describes the product. All revi
 - [Member resources before padded rounds](member-resources.md)
 - [Benchmark method](benchmark-method.md)
 - [The baseline](baseline.md)
+- [Performance of the third release](third-release-performance.md)
 - [Performance of the first release](first-release-performance.md)
 
 ## Tests

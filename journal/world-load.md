@@ -70,7 +70,16 @@ A paced summary keeps the time at which it was built. Stamping it when it leaves
 
 `meridian bench` on a virtual machine with 32 EPYC threads and AVX2.
 
-ONE_MACHINE
+| Load and commit | Host | p99, s | Cores of servers; of members | 90% have collected; combined; certified; the block, ms |
+| --- | --- | --- | --- | --- |
+| Compact, ae53890, just after the switch | Quiet | 9.1, 4.4 | 7.8, 8.5; 16.2, 15.6 | 256; 290; 487; 794 |
+| Compact, 1a479032 | Quiet | 9.9, 5.6 | 7.6, 7.5; 15.0, 13.2 | 186; 203; 301; 477 in the second run |
+| Compact, ae53890, alternating with the next row | A fifth stolen | Two did not end in 110 s; 21.2 | 6.7; 13.4 | 710; 1,100; 1,377; 1,803 |
+| Compact, 9415bcf6, with the later start of the load | The same | 4.0, 14.3, 7.2 | 8.0, 6.6, 8.3; 14.1, 12.7, 14.8 | 327; 348; 489; 818 in the first run |
+| 200 a second from 1,500 members, ae53890 | Quiet | 0.80, 0.86 | 8.2; 12.1, 12.6 | 86; 115; 198; 261 |
+
+The limits are 1.03 and 0.52 s. The third and fourth rows start their loads differently. Without the first 10 s of either, their p99 is 19.8 s against 3.0, 9.3 and 4.6.
+In every phase, the last participant had mostly waited for a core.
 
 **The start was in the figure.** 6,000 members that start at one instant need 36,000 handshakes, which overloads the machine for several rounds. The load began once each member had been writable,
 while rounds were still left out. In two runs with a p99 of 9.9 and 5.6 s, the slowest entry of each second took 2 to 17 s in the first ten seconds, and 1.2 to 1.9 s afterwards.
