@@ -92,8 +92,8 @@ func (w *Worker) canCloseEarly(number uint64, r *round, elapsed time.Duration) b
 		return false
 	}
 	isSilent := w.identity.Configuration.RoundStart(number).Add(elapsed).Sub(r.arrivalTime) >= parameters.ReleaseInterval/3
-	// The members of a failed server have no previous round here.
-	if isSilent && missingCount*maxOverdueDivisor <= len(r.members) && number > w.failoverRound {
+	// A silence among few members is no evidence, and the members of a failed server have no previous round here.
+	if isSilent && len(r.members) >= maxSilentDivisor && missingCount*maxOverdueDivisor <= len(r.members) && number > w.failoverRound {
 		for member, state := range r.members {
 			if !state.hasArrived && wasOverdue(member) {
 				overdueCount++
