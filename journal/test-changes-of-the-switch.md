@@ -42,7 +42,8 @@ This lists every test that [the switch](protocol-4-switch.md) or its repair chan
 | Test | Change | Reason |
 | --- | --- | --- |
 | "Overdue omission alternating with void rounds" | One scenario has the target at the aggregator. Another has it at the standby, without the two deviations of the aggregator's worker | The target no longer returns to that worker, so those changed no frame. The commit also has the earlier demotion in `liveness/faults.go` |
-| The simulator's load scenarios | 5 writes instead of 2 | That restores their submission of 13 KB, and so their links. The late part is now half of it, and was a quarter |
+| The simulator's load scenarios | Links are provisioned for at least 13 KB per member, the submission's size before the switch. The table is unchanged | The links had halved with the submission. A first fix used 5 writes instead of 2, which also doubled the late part |
+| `TestWorkerWithTwoAggregatorsReleasesNoShare`, `TestHonestGroupReleasesOneSumPerRound` | The first aggregator's heartbeats say that it is not ready, instead of being dropped. No assertion changes | A silent aggregator now keeps the round, so both tests reported that no second one had appeared |
 | `TestReportFromOldHeartbeatsAnswersNoLaterRead` | Five cuts, each in its own cluster | Only the first of four reached a stand-alone worker |
 | Three planted bugs: retired keys prove a fork, renumbered rounds, a round used twice | Each has a scenario instead of random seeds. The first must violate convergence instead of resumption | They needed hundreds of seeds, and the first was "found" by a resumption after 5.56 s |
 | The planted slow scan of a member | A scenario instead of 557 seeds. It must violate convergence instead of repair | The writer waits for the damaged block, so that check comes first |

@@ -15,6 +15,14 @@ import (
 	"meridian.example/meridian/test/internal/lockstep"
 )
 
+// withdrawReadiness makes heartbeat say, from the middle of round on, that its sender is not ready, as after a lost
+// quorum. Its successor then aggregates that round too, whereas a silent aggregator would keep it.
+func (c *coalition) withdrawReadiness(heartbeat *lockstep.Frame, round uint64) {
+	if !c.GetTime().Before(c.GetInstant(round, 45)) {
+		heartbeat.Heartbeat.Status.IsReady = false
+	}
+}
+
 // The network makes the honest group elect a second aggregator before the first one's verdicts
 // arrive, and two groups show that one a set without the target. Two count sums or tables
 // of the target's worker would differ by the target's share. The lists name the first aggregator's
@@ -28,7 +36,9 @@ func TestWorkerWithTwoAggregatorsReleasesNoShare(t *testing.T) {
 		c.FilterSent(func(f *lockstep.Frame) {
 			switch name := getMessageName(&f.Message); {
 			case f.Heartbeat != nil:
-				f.IsDropped = f.From.Server == first && f.To.Server.Group == group && c.GetRound() == round
+				if f.From.Server == first && f.To.Server.Group == group && c.GetRound() == round {
+					c.withdrawReadiness(f, round)
+				}
 			case getMessageRound(&f.Message) != round:
 			case f.Verdict != nil && f.From.Server == first:
 				f.IsDropped = true

@@ -257,7 +257,9 @@ func TestHonestGroupReleasesOneSumPerRound(t *testing.T) {
 	// its group elects a second one while the round is still open.
 	round, senders := c.GetRound()+1, map[ledger.ServerID]bool{}
 	c.FilterSent(func(frame *lockstep.Frame) {
-		frame.IsDropped = frame.From.Server == honestAggregator && frame.Heartbeat != nil
+		if frame.From.Server == honestAggregator && frame.Heartbeat != nil {
+			c.withdrawReadiness(frame, round)
+		}
 		if getSum(frame) != nil && frame.From.Server.Group == honestGroup {
 			senders[frame.From.Server] = true
 		}
