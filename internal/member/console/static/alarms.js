@@ -24,6 +24,7 @@ const ALARM_TEXTS = {
   outbox: ["The node cannot send your posts.", "Its outbox has a fault. Tell your node's administrator."],
   overflow: ["More is being posted than the ledger can take.", "Your posts are safe, but take longer. If it lasts, tell the ledger's operators."],
   paused: ["Rounds are paused.", QUEUE_IS_SAFE],
+  replication: ["Your machines are not all working together.", "Accepted posts are safe, but new ones may be refused. Tell your node's administrator."],
   revoked: ["Your membership has been revoked.", "You can no longer post or receive new records. Contact the ledger's operators."],
   stalled: ["The node's process that connects to the servers is not running.", "Have your node's administrator resume or restart the node."],
   shaping: ["A setting of the node's host lets an observer see when the node is busy.", "Have your node's administrator raise net.ipv4.tcp_rmem, and restart the node."],
