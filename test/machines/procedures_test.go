@@ -6,8 +6,6 @@ import (
 	"crypto/rand"
 	"flag"
 	"fmt"
-	"os"
-	"os/exec"
 	"slices"
 	"testing"
 	"time"
@@ -49,12 +47,10 @@ func TestDocumentAndListOutliveTheLeaderAndAKeyRotation(t *testing.T) {
 	m.waitForRoles(machineCount)
 	last := must.Get(follower.SubmitBatch(t.Context(), items[100:]))[99]
 
-	keyFile := m.Machines[0].KeyFile
-	if output, err := exec.Command(m.Machines[0].Command[0], "key", "rotate", keyFile).CombinedOutput(); err != nil {
-		t.Fatalf("key rotate: %v: %s", err, output)
-	}
+	keyring := must.Get(config.LoadKeyring(m.Machines[0].KeyFile))
+	m.requireSuccess(keyring.Rotate(must.Get(config.GenerateMemberKeyring(rand.Reader))))
 	for _, machine := range m.Machines {
-		m.requireSuccess(os.WriteFile(machine.KeyFile, must.Get(os.ReadFile(keyFile)), 0o600))
+		m.requireSuccess(keyring.Save(machine.KeyFile))
 		m.requireSuccess(machine.Stop())
 		m.requireSuccess(machine.Start())
 	}
