@@ -69,7 +69,7 @@ func (c *Client) SubmitDocument(ctx context.Context, submission Submission, file
 	if err != nil {
 		return EntryStatus{}, err
 	}
-	r.upload = file.Content
+	r.upload, r.wait = file.Content, MaxWait // A member with several machines answers once two have the content.
 	return fetchJSON[EntryStatus](ctx, c, r)
 }
 
@@ -123,6 +123,7 @@ func (c *Client) ShareRecords(ctx context.Context, share Share) (ShareResult, er
 	if err != nil {
 		return ShareResult{}, err
 	}
+	r.wait = MaxWait // as for a document
 	share.Filter.setParameters(&r, "counterparty")
 	setParameter(&r, "dry_run", share.IsDryRun)
 	setParameter(&r, "stale", c.AllowsStaleReads)

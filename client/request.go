@@ -72,7 +72,7 @@ func (c *Client) copyResponse(ctx context.Context, output io.Writer, r request) 
 	defer timer.Stop()
 	var input io.Reader = bytes.NewReader(r.body)
 	if r.upload != nil {
-		input = uploadReader{r.upload, timer, c.SilenceTimeout}
+		input = uploadReader{r.upload, timer, c.SilenceTimeout + r.wait}
 	}
 	httpRequest, err := http.NewRequestWithContext(ctx, cmp.Or(r.method, http.MethodGet), c.baseURL+r.path, input)
 	if err != nil {

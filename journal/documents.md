@@ -12,7 +12,7 @@ A file of up to 16 MiB had to become one record that uses only spare writes, res
 | The client splits the file | Every client needs the logic, and a client that stops leaves half a document. |
 | **Chunks as ordinary sealed requests, and then one record** | Chosen. Durability, restores, key changes and replication needed no change. Lists and counts skip chunks by one flag in the outbox's index and one in the archive. |
 
-The API spools the upload to an unnamed file, because a chunk's label depends on the file's digest. It then appends four chunks a transaction, and the record last. That record is the commit:
+The API spools the upload to an unnamed file, because a chunk's label depends on the file's digest. It then appends each chunk in a transaction of its own, and the record last. That record is the commit:
 chunks without one are never sent, and are cancelled without tombstones. Accepting 16 MiB took 0.47 s, and raised the peak memory of the private process from 27 to 32 MB.
 
 The outbox rewrote its log after every 256 finished submissions, which would have copied a queued 16 MiB every 13 s at the busiest member. A chunk now counts as 48 submissions in that threshold.

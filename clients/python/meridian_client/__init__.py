@@ -25,6 +25,8 @@ _POLL_WAIT_SECONDS = 20
 _BUFFER_SIZE = 1 << 16
 _MAX_DOCUMENT_SIZE = 16 << 20
 _SILENCE_TIMEOUT_SECONDS = 30
+# A member with several machines answers once two have the content.
+_UPLOAD_TIMEOUT_SECONDS = 600
 _MAX_RETRY_DELAY_SECONDS = 5
 _RETRIED_STATUS_CODES = (408, 429, 500, 503)
 # The node sets this header on every response, and a proxy sets it on none of its own.
@@ -268,7 +270,7 @@ class Client:
             try:
                 if upload:
                     upload.seek(0)
-                return self._send_once(request, read_body)
+                return self._send_once(request, read_body, _UPLOAD_TIMEOUT_SECONDS if upload else _POLL_WAIT_SECONDS + _SILENCE_TIMEOUT_SECONDS)
             except (OSError, http.client.HTTPException, json.JSONDecodeError) as error:
                 deadline = deadline or time.monotonic() + self._retry_timeout
                 if time.monotonic() + delay > deadline:
@@ -276,9 +278,9 @@ class Client:
             time.sleep(delay)
             delay = min(2 * delay, _MAX_RETRY_DELAY_SECONDS)
 
-    def _send_once(self, request: urllib.request.Request, read_body: Callable[[BinaryIO], Any]) -> Any:
+    def _send_once(self, request: urllib.request.Request, read_body: Callable[[BinaryIO], Any], timeout: float) -> Any:
         try:
-            response = self._opener.open(request, timeout=_POLL_WAIT_SECONDS + _SILENCE_TIMEOUT_SECONDS)
+            response = self._opener.open(request, timeout=timeout)
         except urllib.error.HTTPError as error:
             response = error
         with response:

@@ -7,6 +7,8 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 const POLL_WAIT = "20s";
 const REQUEST_TIMEOUT_MS = 50_000;
+/** A member with several machines answers once two have the content. */
+const UPLOAD_TIMEOUT_MS = 600_000;
 const MAX_DOCUMENT_SIZE = 16 << 20;
 const MAX_RETRY_DELAY_MS = 5000;
 const RETRIED_STATUS_CODES = [408, 429, 500, 503];
@@ -232,7 +234,7 @@ export class Client {
 
   async #sendOnce<T>(method: string, path: string, { body, headers, decode }: RequestOptions): Promise<T> {
     const response = await fetch(this.#url + path, {
-      method, body: body instanceof Blob ? body : body && JSON.stringify(body), redirect: "error", signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+      method, body: body instanceof Blob ? body : body && JSON.stringify(body), redirect: "error", signal: AbortSignal.timeout(body instanceof Blob ? UPLOAD_TIMEOUT_MS : REQUEST_TIMEOUT_MS),
       headers: { Authorization: `Bearer ${this.#token}`, "Content-Type": body instanceof Blob ? "application/octet-stream" : "application/json", ...headers },
     });
     const content = Buffer.from(await response.arrayBuffer());

@@ -24,9 +24,6 @@ import (
 )
 
 const (
-	// storedChunkCount is the number of chunks in one transaction, which bounds the memory of an upload and the
-	// wait of a concurrent submission.
-	storedChunkCount = 4
 	// transferTailRoundCount is the time from the last attempt of a chunk until the record is saved.
 	transferTailRoundCount = 3
 	// chunkBytesPerEntry is the compressed content in each of the 64 entries of a full chunk.
@@ -97,12 +94,13 @@ func (in *intake) isNewSubmission(submission outbox.Submission, now time.Time) (
 	return err == nil && created.Progress.Outcome == outbox.OutcomePending, err
 }
 
+// storeChunks makes a transaction of each chunk, so that a concurrent submission waits for at most one, also on the
+// link between a member's machines.
 func (in *intake) storeChunks(record *outbox.Submission, manifest *document.Manifest, content io.Reader, now time.Time) error {
 	if err := in.outbox.CheckTransferRoom(manifest.CountChunks() + 1); err != nil {
 		return err
 	}
 	requestID := record.GetRecord().ComputeRequestID(in.roster.getTrace().index)
-	var chunks []outbox.Submission
 	var estimator compressionEstimator
 	for index := range manifest.CountChunks() {
 		gate.Wait()
@@ -116,11 +114,8 @@ func (in *intake) storeChunks(record *outbox.Submission, manifest *document.Mani
 			return err
 		}
 		chunk.IsBatch, chunk.Transfer, chunk.CompressedSize = true, record.Transfer, estimator.estimateSize(body)
-		if chunks = append(chunks, chunk); len(chunks) == storedChunkCount || index == manifest.CountChunks()-1 {
-			if _, err := in.queueSubmissions(chunks, now); err != nil {
-				return err
-			}
-			chunks = nil
+		if _, err := in.queueSubmissions([]outbox.Submission{chunk}, now); err != nil {
+			return err
 		}
 	}
 	if count := in.sender.countLiveChunks(record.Transfer); count != manifest.CountChunks() {

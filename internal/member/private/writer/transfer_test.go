@@ -171,10 +171,10 @@ func TestDocumentResumesAfterPowerLossesAndRestores(t *testing.T) {
 func TestChunksWithoutARecordAreNeverSent(t *testing.T) {
 	for _, isRestarted := range []bool{false, true} {
 		h := newArchiveHarness(t)
-		input, content := newDocument("bill.pdf", (storedChunkCount+1)*document.ChunkSize)
+		input, content := newDocument("bill.pdf", 3*document.ChunkSize)
 		_, err := h.writer.SubmitDocument(input, io.MultiReader(bytes.NewReader(content[:len(content)-1]), iotest.ErrReader(errors.New("disk failure"))))
 		testutil.RequireErrorContains(t, err, "disk failure")
-		testutil.RequireEqual(t, "queued chunks", h.writer.GetQueuedCount(), storedChunkCount)
+		testutil.RequireEqual(t, "queued chunks", h.writer.GetQueuedCount(), 2)
 		if isRestarted {
 			h.restartMember(h.backUpOutbox())
 		}
@@ -193,7 +193,7 @@ func (f readerFunc) Read(buffer []byte) (int, error) { return f(buffer) }
 
 func TestDocumentIsRefusedIfItsChunksWereDroppedDuringItsUpload(t *testing.T) {
 	h := newArchiveHarness(t)
-	input, content := newDocument("bill.pdf", (storedChunkCount+1)*document.ChunkSize)
+	input, content := newDocument("bill.pdf", 3*document.ChunkSize)
 	dropChunks := readerFunc(func([]byte) (int, error) { // Another writer knows of no upload.
 		for key := range h.writer.queue.transfers {
 			h.writer.setUploading(key, false)
@@ -201,7 +201,7 @@ func TestDocumentIsRefusedIfItsChunksWereDroppedDuringItsUpload(t *testing.T) {
 		h.runRounds(1)
 		return 0, io.EOF
 	})
-	splitOffset := storedChunkCount * document.ChunkSize
+	splitOffset := 2 * document.ChunkSize
 	_, err := h.writer.SubmitDocument(input, io.MultiReader(bytes.NewReader(content[:splitOffset]), dropChunks, bytes.NewReader(content[splitOffset:])))
 	testutil.RequireErrorContains(t, err, "chunks are still queued")
 	h.drainQueue()
