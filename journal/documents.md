@@ -13,7 +13,8 @@ A file of up to 16 MiB had to become one record that uses only spare writes, res
 | **Chunks as ordinary sealed requests, and then one record** | Chosen. Durability, restores, key changes and replication needed no change. Lists and counts skip chunks by one flag in the outbox's index and one in the archive. |
 
 The API spools the upload to an unnamed file, because a chunk's label depends on the file's digest. It then appends each chunk in a transaction of its own, and the record last. That record is the commit:
-chunks without one are never sent, and are cancelled without tombstones. Accepting 16 MiB took 0.47 s, and raised the peak memory of the private process from 27 to 32 MB.
+chunks without one are never sent, and are cancelled without tombstones. With four chunks a transaction, accepting 16 MiB took 0.5 to 0.9 s, and raised the peak memory of the private process from 27 to 32 MB.
+With one it took 3.5 s on a busy machine, but a live record waits for less. On a member with three machines the upload took 103 s, which exceeded my clients' first timeouts, and records beside it were acknowledged in 0.07 to 0.62 s.
 
 The outbox rewrote its log after every 256 finished submissions, which would have copied a queued 16 MiB every 13 s at the busiest member. A chunk now counts as 48 submissions in that threshold.
 
@@ -68,6 +69,8 @@ The estimate subtracts the author's recent single records, but ignores a list th
 
 Documents change no packet, since they only fill writes that are sent anyway. As a check of their processor and disk load, I ran the short wire test once with half of its workloads uploading and cancelling 4 MiB in a loop:
 105 uploads in 1,568 member-rounds gave an AUC of 0.496 (0.474 to 0.520) for each round. That workload is not in the suite.
+
+I first took the documents' share from the lists' count, which reserves a write even if single records have taken all. An offer then had nine attempts, and the writer panicked. My test with eight live records had passed because they shared a pack.
 
 ## Proofs and hashes
 
