@@ -158,9 +158,27 @@ func (b *tab) chooseFile(name string, content []byte) string {
 	return path
 }
 
+// loadPage runs a navigation, and waits for its document. chromedp alone stops waiting if the previous page
+// calls history.replaceState, as the console does after a scroll.
+func (b *tab) loadPage(navigation chromedp.Action[chromedp.Void]) {
+	b.Helper()
+	b.runScript(`window.isPreviousPage = true`)
+	runAction(b, navigation)
+	var lastErr error
+	if waitUntil(b.T, func() (isLoaded bool) {
+		ctx, cancel := context.WithTimeout(b.ctx, stepTimeout)
+		defer cancel()
+		// The evaluation fails while the documents change.
+		isLoaded, lastErr = chromedp.Run(ctx, chromedp.Evaluate[bool](`!window.isPreviousPage && document.readyState === "complete"`))
+		return isLoaded
+	}) != nil {
+		b.Fatalf("no new page has loaded after %v; the last error is %v", stepTimeout, lastErr)
+	}
+}
+
 func (b *tab) reloadPage() {
 	b.Helper()
-	runAction(b, chromedp.Reload())
+	b.loadPage(chromedp.Reload())
 	b.waitForText("#navigation", "Overview")
 }
 

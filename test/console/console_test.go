@@ -139,7 +139,7 @@ func addRestrictedTokens(t *testing.T, member *devnet.Member) map[string]string 
 func (f *fixture) openPage(memberIndex int, fragment string) {
 	f.Helper()
 	f.proxy = startProxy(f.T, f.cluster.Members[memberIndex].APIURL)
-	runAction(f.tab, chromedp.Navigate(f.proxy.url+"/"+fragment))
+	f.loadPage(chromedp.Navigate(f.proxy.url + "/" + fragment))
 }
 
 // openConsole signs in with all permissions.

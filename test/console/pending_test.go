@@ -80,11 +80,11 @@ func testGatewayAnswersBehindNginx(f *fixture) {
 	directory := f.TempDir()
 	proxytest.WriteCertificate(f.T, filepath.Join(directory, "proxy"))
 	_, address := proxytest.StartNginx(f.T, directory, f.proxy.url)
-	runAction(f.tab, chromedp.Navigate("https://"+address+"/#token="+f.cluster.Members[2].APIToken))
+	f.loadPage(chromedp.Navigate("https://" + address + "/#token=" + f.cluster.Members[2].APIToken))
 	f.postText("no-such-member", "refused")
 	f.waitForText("#post-error", "The node refused this")
 	f.checkGatewayAnswers("nginx")
-	runAction(f.tab, chromedp.Navigate(f.proxy.url))
+	f.loadPage(chromedp.Navigate(f.proxy.url))
 }
 
 // checkGatewayAnswers replaces the node's acknowledgement by a gateway's own JSON.
