@@ -40,11 +40,12 @@ Each lets one group, which sees the overflow bit of a round and then voids it, r
 | Beyond 2,160 rounds the span grew with the backlog, to bound the wait | A review: the first overflow after about 4,000 void rounds, then 95 of 100 suspects right | The span never grows. An outage of a day now takes a day to drain |
 | The extra release of a small roster moved an entry into the round's time, which a void round returned with it | The strategy that replays one time: overflows in 7 of 16 trials with 12 members | The entry keeps its time |
 | Lists got one write during a drain, and so accumulated | A review: 136 writes of lists after 7 void rounds in 12. The model had three permanent lists, and could not show it | See below |
-| Three lists overflowed the default table of 12 members, K = 32 | The new rosters of the test: AUC 1.00 for one group alone | A production ledger gets at least K = 96 |
+| Three lists overflowed the default table of 12 members, K = 32 | The new rosters of the test: AUC 1.00 for one group alone | A production ledger gets at least K = 112. With 96, arriving lists and random exclusions still overflowed it in 6 of 8 trials |
 
 **A lower limit for each list does not lower their total.** They run in parallel, so the total converges to the offered load divided by the share of carried rounds. A ramp
 after the drain would only move the peak. Lists therefore have their own held time, which advances as fast as a running list does. If it caught up at twice the
 normal rate, six lists met a limit that was computed for three: overflows in 7 of 16 trials. With room for 4.5, none.
+A short list should not wait minutes for that time, so the first 8 entries of a round's lists are also released like single ones.
 
 ## Who is behind
 
@@ -88,8 +89,11 @@ the stripes and the announcements all take K from the configuration. One more us
 | New entries after repeated outages | Wait for the backlog | Do not wait |
 | `test/countleak` | 350 s on three cores | About 100 s of one |
 
+One run of real processes had 400 members on three cores, and froze a group's majority for 60 s at 40 entries a second. The last entry of the pause was saved 70 s after the thaw,
+so **the target of 65 s is missed there**: no attempt was valid for 64 rounds, and the next two had a gap. Its busiest member posted 5.9 entries a second, above the declared 4.3, and needed 109 s.
+
 The busiest member has 4.3 entries a second and 8 writes, so its own arrivals decide its last seconds. The costs: an outage of over 36 minutes drains slower than
-before, a member's new entries wait for its own backlog, and on a large roster a new list waits for about as long as the drain has lasted.
+before, a member's new entries wait for its own backlog, and on a large roster the rest of a new list waits for about as long as the drain has lasted.
 
 The worst AUCs of four colluders are those of the replayed time, over 1,200 rounds: 0.519 ± 0.020, and 0.534 ± 0.025 at 200 entries a second, over 200 pairs. The second
 interval includes 0.55. The overflow rate is about 1 in 10,000 tables of a drain, not the 1 in 30,000 of four normal deviations: the tail is skewed, and the decoys' rate varies.

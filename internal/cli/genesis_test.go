@@ -28,7 +28,7 @@ func TestGenesisCeremony(parent *testing.T) {
 	t.requireSuccess(err)
 	ledgerID := genesis.LedgerID().String()
 	t.expectText(t.runCommand(create+"-o reproduced.json ."), ledgerID)
-	t.expectText(t.runCommand("genesis show genesis.json"), ledgerID, "2027-01-01T00:00:00Z", "--cell-count=128 --write-count=8 --round-capacity=120",
+	t.expectText(t.runCommand("genesis show genesis.json"), ledgerID, "2027-01-01T00:00:00Z", "--cell-count=128 --write-count=8 --round-capacity=140",
 		"--send-window=5ms --submission-deadline=800ms", "member port "+fields[len(fields)-1], "replica east-2 east east-2.example:7000")
 	t.expectText(t.runCommand("genesis show genesis.json --json"), `"ledger_id":"`+ledgerID)
 	t.runCommand("genesis check genesis.json north port.pub --ledger-id %s", ledgerID)

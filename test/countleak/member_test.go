@@ -49,6 +49,8 @@ type modelMember struct {
 	// The member has one list. Of its queued entries, listSentCount are in flight, and listLatestCount in the current round.
 	listPosition                                    release.Position
 	listQueuedCount, listSentCount, listLatestCount int
+	// The entries before the last listTailCount are the head of the list, which is also released like single ones.
+	listTailCount int
 	// acceptedCount is the member's part of the current round's real count, decoyCount included.
 	// Until sendAttempts, decoyCount is the number of decoys that it has drawn.
 	acceptedCount, decoyCount int
@@ -69,9 +71,9 @@ func (m *modelMember) resetMember(index int, seed uint64, c *cohort) *modelMembe
 // submitList adds to the member's list. A list that follows another without a break is the same one.
 func (m *modelMember) submitList(round uint64, count int) {
 	if m.listQueuedCount == 0 {
-		m.listPosition = release.NewPosition(round, m.source.Uint64())
+		m.listPosition, m.listTailCount = release.NewPosition(round, m.source.Uint64()), -ledger.DefaultWriteCount
 	}
-	m.listQueuedCount += count
+	m.listQueuedCount, m.listTailCount = m.listQueuedCount+count, m.listTailCount+count
 }
 
 func (m *modelMember) submitSingles(round uint64, count int) {
@@ -109,8 +111,12 @@ func (m *modelMember) sendAttempts(round uint64, admission ledger.Admission) {
 			singleCount++
 		}
 	}
-	if m.listQueuedCount > m.listSentCount && m.IsListReleased(m.listPosition) {
-		singleCount, m.listLatestCount = m.DivideWrites(writeCount, singleCount, m.listQueuedCount-m.listSentCount)
+	listCount := m.listQueuedCount - m.listSentCount
+	if listCount > 0 && !m.IsListReleased(m.listPosition) {
+		listCount = selectIf(m.IsReleased(m.listPosition), listCount-max(0, m.listTailCount))
+	}
+	if listCount > 0 {
+		singleCount, m.listLatestCount = m.DivideWrites(writeCount, singleCount, listCount)
 		m.listSentCount += m.listLatestCount
 	}
 	for index, count := 0, 0; count < singleCount; index++ {

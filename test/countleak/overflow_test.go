@@ -37,12 +37,14 @@ func TestTablesLeaveRoomForFourColluders(t *testing.T) {
 		strategies []strategy
 		seedCount  int
 	}{
-		"compact":                {getPrimitives(fullRosterSize), peakLoad, listAllStrategies(), 16},
-		"world":                  {getWorldPrimitives(), worldLoad, listAllStrategies(), 6},
-		"arriving lists":         {getPrimitives(fullRosterSize), arrivingListsLoad, slices.Concat(singleStrategies, combinedStrategies), 8},
-		"pilot":                  {getPrimitives(12), meanLoadWithLists, listAllStrategies(), 8},
-		"third release's table":  {getThirdReleasePrimitives(), peakLoad, legacyStrategies, 32},
-		"second release's table": {newTablePrimitives(3, 128, 8, 160), peakLoad, legacyStrategies[:1], 32},
+		"compact":                         {getPrimitives(fullRosterSize), peakLoad, listAllStrategies(), 16},
+		"world":                           {getWorldPrimitives(), worldLoad, listAllStrategies(), 6},
+		"arriving lists":                  {getPrimitives(fullRosterSize), arrivingListsLoad, slices.Concat(singleStrategies, combinedStrategies), 8},
+		"pilot with arriving lists":       {getPrimitives(199), load{"mean with arriving lists", meanRate, 3, busiestRate, 10}, slices.Concat(singleStrategies, combinedStrategies), 4},
+		"300 members with arriving lists": {getPrimitives(300), load{"mean with arriving lists", meanRate, 3, busiestRate, 10}, combinedStrategies, 2},
+		"pilot":                           {getPrimitives(12), meanLoadWithLists, listAllStrategies(), 8},
+		"third release's table":           {getThirdReleasePrimitives(), peakLoad, legacyStrategies, 32},
+		"second release's table":          {newTablePrimitives(3, 128, 8, 160), peakLoad, legacyStrategies[:1], 32},
 	} {
 		t.Run(name, func(t *testing.T) {
 			test.seedCount = max(test.seedCount, *trialCount)

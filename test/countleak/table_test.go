@@ -167,7 +167,7 @@ func listSettings() (settings []setting) {
 		settings = append(settings, setting{getPrimitives(rosterSize), meanLoadWithLists}, setting{getDerivedPrimitives(rosterSize, peakRate, busiestRate), peakLoad},
 			setting{getDerivedPrimitives(rosterSize, worldPeakRate, worldBusiestRate), worldLoad})
 	}
-	return append(settings, setting{getWorldPrimitives(), worldLoad})
+	return append(settings, setting{getWorldPrimitives(), worldLoad}, setting{getPrimitives(fullRosterSize), arrivingListsLoad})
 }
 
 // Without an overflow, the view of a group and its passive members is independent of the others' entries. A

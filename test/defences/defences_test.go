@@ -152,7 +152,7 @@ var removals = []removal{
 	newRemoval("retries leave the backlog its room", releasePackage, "TestTablesHoldFourColluders", releasePackage+"/release.go", "min(spare, maxDamagedSpare)", "min(spare, 1000)"),
 	newRemoval("backlog resumes as the damage ends", releasePackage, "TestTablesHoldFourColluders", releasePackage+"/release.go", "hasExcess := r.", "hasExcess := false && r."),
 	newRemoval("backlog resumes as throttling ends", releasePackage, "TestTablesHoldFourColluders", releasePackage+"/release.go", "max(r.throttledCount-2, 0)", "0"),
-	newRemoval("lists start regardless of their writes", releasePackage, "TestVoidRoundsAccumulateNoLists", releasePackage+"/release.go", "positionsPerRound*started.listWriteCount", "1000*started.listWriteCount"),
+	newRemoval("lists start regardless of their writes", releasePackage, "TestVoidRoundsAccumulateNoLists", releasePackage+"/writes.go", "positionsPerRound * listWriteCount", "1000 * listWriteCount"),
 	newRemoval("lists ignore the backlog", releasePackage, "TestTablesHoldFourColluders", releasePackage+"/writes.go", "CountListWrites(roundCount)", "CountListWrites(0)"),
 	newRemoval("lists ignore a reduced allowance", releasePackage, "TestTablesHoldFourColluders", releasePackage+"/writes.go", "r.throttledCount > maxBriefThrottle", "false"),
 }

@@ -10,7 +10,7 @@ import (
 )
 
 func TestChangeReplacesOnlyAFormerDefaultCapacity(t *testing.T) {
-	for _, test := range []struct{ memberCount, capacity, expected int }{{200, 160, 200}, {200, 170, 200}, {200, 150, 150}, {50, 160, 160}, {50, 120, 120}, {200, 120, 120}} {
+	for _, test := range []struct{ memberCount, capacity, expected int }{{200, 160, 200}, {200, 170, 200}, {200, 150, 150}, {50, 160, 160}, {50, 140, 140}, {200, 140, 140}} {
 		parameters := ledger.DefaultParameters()
 		parameters.CellCount, parameters.RoundCapacity = 128, test.capacity
 		base := ledgertest.New(ledgertest.Options{MemberCount: test.memberCount, Parameters: parameters}).Genesis.Configuration
@@ -23,5 +23,5 @@ func TestChangeReplacesOnlyAFormerDefaultCapacity(t *testing.T) {
 func TestChangeGivesASmallRosterAMargin(t *testing.T) {
 	base := ledgertest.New(ledgertest.Options{MemberCount: 12, Parameters: ledger.DefaultParameters().WithRosterSize(12)}).Genesis.Configuration
 	proposal := Proposal{OverrideParameters: func(defaults ledger.Parameters) (ledger.Parameters, error) { return defaults, nil }}
-	testutil.RequireEqual(t, "attempt count", must.Get(proposal.BuildChange(State{Configuration: base})).Parameters.GetAttemptCount(), 96)
+	testutil.RequireEqual(t, "attempt count", must.Get(proposal.BuildChange(State{Configuration: base})).Parameters.GetAttemptCount(), 112)
 }

@@ -17,7 +17,13 @@ import (
 // ColluderCount is the number of colluding members for which a margin leaves room.
 const ColluderCount = 4
 
+// SmallRosterCapacity is the default round_capacity of a production ledger with under 200 members. It holds
+// three lists at the full allowance and four colluders beside smallRosterArrivalCount entries per round, also while a backlog drains.
+const SmallRosterCapacity = 140
+
 const (
+	smallRosterArrivalCount = 7
+
 	listCount      = 3
 	deviationCount = 4
 	// catchUpFactor is how many more lists run at a time while delayed ones catch up.
@@ -50,7 +56,7 @@ type Margin struct {
 // tolerates ColluderCount members, so it follows any change of the table.
 //
 // Without a PeakRate, a roster of over half the default size is assumed to have the default load.
-// A smaller one is assumed to stay far below the capacity of its table.
+// A smaller one is assumed to stay within the load of SmallRosterCapacity, or far below any other capacity.
 func Compute(p ledger.Parameters, memberCount int) Margin {
 	m := Margin{attemptCount: float64(p.GetAttemptCount()), writeCount: float64(p.WriteCount), minListWriteCount: 1}
 	if m.arrivalCount = float64(p.PeakRate) * p.RoundDuration.Seconds(); p.PeakRate > 0 {
@@ -62,6 +68,8 @@ func Compute(p ledger.Parameters, memberCount int) Margin {
 		if 2*memberCount > defaultRosterSize {
 			m.Speedup = min(m.computeMaxMean(1)/(m.arrivalCount+ownDecoyCount), undeclaredSpeedup)
 			m.PacedSpeedup = min((m.computeMaxMean(1)-ownDecoyCount)/m.arrivalCount, undeclaredSpeedup)
+		} else if p.RoundCapacity == SmallRosterCapacity {
+			m.arrivalCount, m.minListWriteCount = smallRosterArrivalCount, 1
 		}
 		if m.attemptCount >= minPacedAttemptCount {
 			m.PacedSpeedup = max(m.PacedSpeedup, defaultPacedSpeedup)

@@ -3,17 +3,17 @@ package sizing
 import (
 	"slices"
 
+	"meridian.example/meridian/internal/protocol/margin"
 	"meridian.example/meridian/ledger"
 )
 
-// The least default table holds three lists and four colluders beside 7 entries per round, also while a backlog drains.
-const minDefaultCellCount, minDefaultCapacity = 128, 120
+const minDefaultCellCount = 128
 
 // WithDefaultTable returns p with the table of a production ledger whose operators declare no load. The
 // smaller tables of [ledger.Parameters.WithRosterSize] overflow from three lists, and so show who writes.
 func WithDefaultTable(p ledger.Parameters, memberCount int) ledger.Parameters {
 	p = p.WithRosterSize(memberCount)
-	p.CellCount, p.RoundCapacity = max(p.CellCount, minDefaultCellCount), max(p.RoundCapacity, minDefaultCapacity)
+	p.CellCount, p.RoundCapacity = max(p.CellCount, minDefaultCellCount), max(p.RoundCapacity, margin.SmallRosterCapacity)
 	return p
 }
 

@@ -1,7 +1,6 @@
 package history
 
 import (
-	"cmp"
 	"math"
 	"math/bits"
 	"slices"
@@ -27,6 +26,8 @@ const (
 	maxShortfallCount, shortfallWindowLength = 8, 12
 	// Each cancellation has one tombstone, and a round at most maxTombstoneCount.
 	maxTombstoneCount = 2
+	// The first listHeadCount entries of a list are released like single ones.
+	listHeadCount = 8
 )
 
 // checkFullSpeedRelease requires that a member uses its whole allowance for entries that
@@ -122,16 +123,20 @@ func (t *timeline) listBatchLimits() []int {
 	return limits
 }
 
-// mayDelayList reports whether lists may have started slower than single entries while r was queued.
-func (t *timeline) mayDelayList(r *request, batchLimits []int) bool {
-	first, end := t.findStepAfter(t.getRound(r.StartTime)-sendDelay), t.findStepAfter(int(t.blocks[r.first.height].Round))
-	for index := min(first, end); index < end; index++ {
+// findListDelay returns the first round in which lists may have started slower than single entries, or math.MaxInt.
+func (t *timeline) findListDelay(batchLimits []int) int {
+	for index, throttledCount := range t.listThrottledCounts() {
 		s := t.steps[index]
-		if float64(batchLimits[index]) < t.getMargin(s).Speedup*float64(t.getConfiguration(s.height).Parameters.WriteCount) {
-			return true
+		m, writeCount := t.getMargin(s), float64(t.getConfiguration(s.height).Parameters.WriteCount)
+		span := float64(min(batchLimits[index], m.CountListWrites(1))) / writeCount
+		if throttledCount > 0 {
+			span /= writeCount
+		}
+		if span < max(m.Speedup, m.PacedSpeedup) {
+			return s.round
 		}
 	}
-	return false
+	return math.MaxInt
 }
 
 // readyCount counts the entries of single submissions and of batches.
@@ -141,7 +146,7 @@ type readyCount struct{ singleCount, batchCount int }
 // that neither the release rule nor another request of their queues can have blocked.
 func (t *timeline) countReadyEntries(backlogSteps []backlogStep, batchLimits []int) []readyCount {
 	readyCounts, exchangeRounds := make([]readyCount, len(t.steps)), t.computeExchangeRounds(backlogSteps)
-	firstRounds := map[int64]int{} // by batch
+	firstRounds, savedCounts, listDelayRound := map[int64]int{}, map[int64]int{}, t.findListDelay(batchLimits)
 	// These describe the latest saved request of each queue.
 	tailRounds, tailReleaseRounds := map[queueID]int{}, map[queueID]int{}
 	saved := slices.DeleteFunc(slices.Clone(t.ownRequests), func(r *request) bool { return !r.isSaved })
@@ -154,8 +159,11 @@ func (t *timeline) countReadyEntries(backlogSteps []backlogStep, batchLimits []i
 		if !isSingle || r.batch != 0 {
 			releaseRound = max(releaseRound, computeReleaseRound(backlogSteps, t.getRound(r.StartTime), t.getQueuedRound(r), savedRound))
 		}
-		if r.batch != 0 && t.mayDelayList(r, batchLimits) {
-			firstRounds[r.batch] = cmp.Or(firstRounds[r.batch], int(t.blocks[r.first.height].Round))
+		if r.batch != 0 && int(t.blocks[r.first.height].Round) >= listDelayRound {
+			// Only the entries after the head of a list show that it has started.
+			if savedCounts[r.batch]++; savedCounts[r.batch] <= listHeadCount+1 {
+				firstRounds[r.batch] = savedRound
+			}
 			releaseRound = max(releaseRound, firstRounds[r.batch])
 		}
 		for _, queue := range queues {

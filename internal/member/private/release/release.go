@@ -21,6 +21,8 @@ import (
 const (
 	// maxFIFOBacklog bounds the backlog that new entries wait for while rounds are left out.
 	maxFIFOBacklog = 300 * positionsPerRound
+	// maxWithheldCount bounds the skipped blocks that count as withheld from all members.
+	maxWithheldCount = 300
 	// maxIntervalCount bounds the memory of a member that loses rounds faster than it repays them.
 	maxIntervalCount = 512
 	// maxBriefThrottle exceeds the blocks in which the allowance recovers from one damaged table.
@@ -74,8 +76,8 @@ type Rule struct {
 	hasInheritedEntries bool
 	// carriedRound is the latest round that has carried this member's entries.
 	carriedRound uint64
-	// hasLongOutage describes the time since held was last empty.
-	hasLongOutage bool
+	// These describe the rounds since no time was last held. areListsDelayed means that lists have started slower than they arrive.
+	hasLongOutage, areListsDelayed bool
 
 	// tip is the latest block whose outcome is counted, or only its height and round.
 	tip           ledger.Header
@@ -165,21 +167,23 @@ func (r *Rule) StartRound(round uint64) {
 	r.roster.advanceTo(round)
 	r.lastRound, r.hasLongOutage = round, r.hasLongOutage || round > r.carriedRound+maxShortOutage
 	span := r.getSpan()
-	started := startedRound{round: round, taken: r.takeTime(&r.held, span), rosterTaken: r.roster.takeTime(span)}
+	started := startedRound{round: round, taken: r.takeTime(&r.held, span, r.isPaced()), rosterTaken: r.roster.takeTime(span)}
 	// Lists run in parallel, so fewer writes for each would only make them accumulate. They start as much slower as they run.
 	started.listWriteCount = r.countListWrites(started.rosterTaken)
-	started.listTaken = r.takeTime(&r.heldLists, min(span, Position(positionsPerRound*started.listWriteCount/r.configuration.Parameters.WriteCount)))
-	if r.started = append(r.started, started); len(r.held) == 0 {
-		r.hasLongOutage = false
+	listSpan := min(span, r.getListSpan(started.listWriteCount))
+	r.areListsDelayed = r.areListsDelayed || listSpan < span && (listSpan < positionsPerRound || r.isPaced())
+	started.listTaken = r.takeTime(&r.heldLists, listSpan, r.isPaced() || r.areListsDelayed)
+	if r.started = append(r.started, started); len(r.held)+len(r.heldLists) == 0 {
+		r.hasLongOutage, r.areListsDelayed = false, false
 	}
 }
 
-// takeTime removes up to span from held, and returns it.
-func (r *Rule) takeTime(held *intervalSet, span Position) (taken intervalSet) {
-	// While rounds are left out, the table may have no room for a backlog, and only FIFO order bounds the wait.
+// takeTime removes up to span from held, and returns it. If isScarce, the table may have no room
+// beside the new arrivals, and only FIFO order bounds the wait.
+func (r *Rule) takeTime(held *intervalSet, span Position, isScarce bool) (taken intervalSet) {
 	switch {
-	case span <= positionsPerRound, r.isPaced() && held.computeLength() <= maxFIFOBacklog:
-	case r.isPaced() || r.hasLongOutage:
+	case span <= positionsPerRound, isScarce && held.computeLength() <= maxFIFOBacklog:
+	case isScarce || r.hasLongOutage:
 		held.takeNewest((span+positionsPerRound)/2, &taken)
 	default:
 		held.takeNewest(positionsPerRound, &taken)
@@ -228,14 +232,19 @@ func (r *Rule) ObserveBlock(header *ledger.Header, c *ledger.Configuration, part
 	if isStarted && hasTable && participation == ParticipationAccepted {
 		r.carriedRound, ended.taken, ended.listTaken = header.Round, nil, nil
 	}
-	// If a share that could carry no attempt was accepted, the other members may not have sent any either.
-	if r.roster.advanceTo(max(r.roster.lastRound, header.Round)); r.roster.checkParticipation(header) && hasTable {
-		if ended.rosterTaken = 0; isStarted {
-			r.roster.takeTime(Position(header.Height-r.tip.Height-1) * r.getSpan())
-		} else if participation != ParticipationAccepted {
-			r.roster.takeTime(Position(header.Height-r.tip.Height) * r.getSpan())
+	// If a share that could carry no attempt was accepted, the other members may not have sent any either,
+	// nor in the blocks that the caller has skipped. Otherwise those count as carried.
+	isStale, carriedCount := !isStarted && participation == ParticipationAccepted, header.Height-r.tip.Height-1
+	if isStale && r.startedCount > 0 {
+		carriedCount -= min(carriedCount, maxWithheldCount)
+	}
+	if r.roster.checkParticipation(header) && hasTable && !isStale {
+		if ended.rosterTaken = 0; !isStarted {
+			carriedCount++
 		}
 	}
+	r.roster.advanceTo(max(r.roster.lastRound, header.Round))
+	r.roster.takeTime(Position(carriedCount) * r.getSpan())
 	if r.returnTime(ended); header.Height == 1 { // the time before the first block is no outage
 		end := getRoundEnd(header.Round)
 		r.held, r.heldLists, r.roster.held = r.held[r.held.findIndex(end):], r.heldLists[r.heldLists.findIndex(end):], 0

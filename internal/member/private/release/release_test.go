@@ -163,6 +163,20 @@ func TestListsYieldWhileTheRosterDrains(t *testing.T) {
 	}
 }
 
+// The first block that a member sees after a day can be any kind, and tells nothing about the earlier ones.
+func TestBlocksSkippedInACatchUpLimitNoListForLong(t *testing.T) {
+	for _, table := range []ledger.TableState{ledger.TableDecoded, ledger.TableOverflowed} {
+		for _, participation := range []Participation{ParticipationAccepted, ParticipationMissed} {
+			d := newDriver()
+			d.header.Height, d.header.Round, d.header.Table = 86400, 86401, table
+			d.observeBlock(participation)
+			d.header.Table = ledger.TableDecoded
+			d.runRounds(3, ParticipationAccepted)
+			testutil.RequireEqual(t, "writes of a list", d.countListWrites(), 8)
+		}
+	}
+}
+
 func TestRestartHoldsTheTimeOfInheritedEntriesOnly(t *testing.T) {
 	previous := newDriver()
 	previous.runPause(60)

@@ -30,6 +30,17 @@ func (r *Rule) countListWrites(rosterTime Position) int {
 	return r.margin.CountListWrites(roundCount)
 }
 
+// getListSpan returns the time whose lists may start in a round that has room for listWriteCount writes
+// of each. A reduced allowance slows the running ones down, and so the starts.
+func (r *Rule) getListSpan(listWriteCount int) Position {
+	writeCount := r.configuration.Parameters.WriteCount
+	span := positionsPerRound * listWriteCount / writeCount
+	if allowance := max(1, int(r.tip.GetRate()/ledger.RateOne)); r.throttledCount > 0 && allowance < min(listWriteCount, writeCount) {
+		span = span * allowance / min(listWriteCount, writeCount)
+	}
+	return Position(span)
+}
+
 // ExchangePositions swaps the positions of a member's single entries, which are in the order of submission,
 // until no held one precedes a released one. The round carries as many as before, and none waits for an earlier
 // one in its order. getPosition returns nil for an entry that is in flight. Call it after each StartRound that has a backlog.

@@ -66,6 +66,9 @@ type queue struct {
 	stageCounts [stageCount]int
 	// undecided lists the requests that the decider may have to examine.
 	undecided []*request
+	// listSize estimates the bytes of the lists that were submitted for listRound.
+	listRound uint64
+	listSize  int
 	// singles holds the requests of prioritySingle, in the order of submission.
 	singles requestList
 	lanes   map[laneID]requestList
@@ -105,6 +108,8 @@ func (q *queue) addRequests(pending []outbox.Pending) (added []*request) {
 		q.relinkRequest(r, func() {})
 		if r.priority == prioritySingle {
 			q.singles = q.singles.insertRequest(r, compareSequences)
+		} else if r.priority == priorityBatch {
+			q.markListHead(r, pending[index].Round)
 		}
 	}
 	return added

@@ -101,6 +101,22 @@ func (s *sender) startRound(round uint64) {
 	}
 }
 
+// maxListHeadSize is the part of a round's lists that is released like single entries, so that a short list does not wait for long ones.
+const maxListHeadSize = ledger.DefaultWriteCount * ledger.MaxPayloadSize
+
+// markListHead takes the requests of lists in the order of submission.
+func (q *queue) markListHead(r *request, round uint64) {
+	if q.listRound != round {
+		q.listRound, q.listSize = round, 0
+	}
+	if r.kind == outbox.KindSealed && r.compressedSize > 0 {
+		q.listSize += recordOverhead + int(r.compressedSize)
+	} else {
+		q.listSize += r.estimateEntryCount() * ledger.MaxPayloadSize
+	}
+	r.isListHead = q.listSize <= maxListHeadSize
+}
+
 // getUnsentPosition returns nil unless only the release rule or its order can hold the request.
 func getUnsentPosition(element **request) *release.Position {
 	if r := *element; r.stage == stageReady && !r.hasAttemptInFlight() {
@@ -120,7 +136,7 @@ func (s *sender) isRequestReleased(r *request) bool {
 	case s.isMarkerMissing:
 		return false
 	case r.priority >= priorityBatch:
-		return s.rule.IsListReleased(r.position)
+		return s.rule.IsListReleased(r.position) || r.isListHead && s.rule.IsReleased(r.position)
 	}
 	return s.rule.IsReleased(r.position) || r == s.plan.extraRequest
 }

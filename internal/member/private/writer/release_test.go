@@ -299,3 +299,27 @@ func TestExtraReleasesOfLostRoundsDoNotAccumulate(t *testing.T) {
 		t.Errorf("%d entries in 10 rounds, expected the 6 extra releases of a roster of four", count)
 	}
 }
+
+// With a peak rate that fills the table, a drain leaves a list one write, and lists start at an eighth of their rate.
+func TestOnlyTheHeadOfAListStartsDuringADrain(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	parameters := ledger.DefaultParameters()
+	parameters.PeakRate = 40
+	h.sendRound()
+	h.certifyChange(&ledger.Change{Parameters: &parameters})
+	h.runRounds(3)
+	h.skipRounds(60, true)
+	h.runRounds(2)
+	var list []SubmissionInput
+	for index := range 40 {
+		list = append(list, newPublic(fmt.Sprint(index), fmt.Sprint(index)))
+	}
+	ids := h.submitAll(list...)
+	testutil.RequireEqual(t, "entries in 8 rounds", h.runRounds(8), 8)
+	testutil.RequireEqual(t, "entries in the next 40 rounds", h.runRounds(40), 0)
+	h.expectState(ids[8], StateQueued, ReasonHeld)
+	if roundCount := h.drainQueue(); roundCount > 110 {
+		t.Errorf("the list takes %d further rounds, expected at most 110", roundCount)
+	}
+}

@@ -72,6 +72,8 @@ type request struct {
 	isInRuns bool
 	// isEligible means that queue.eligible lists it.
 	isEligible bool
+	// isListHead means that it is among the first entries of the lists that were submitted for its round.
+	isListHead bool
 	// hasForeignCopy means that the archive has a copy for some recipients, which savedMask may lack.
 	hasForeignCopy bool
 	// These copy the fields of the outbox.
