@@ -44,7 +44,8 @@ Each lets one group, which sees the overflow bit of a round and then voids it, r
 
 **A lower limit for each list does not lower their total.** They run in parallel, so the total converges to the offered load divided by the share of carried rounds. A ramp
 after the drain would only move the peak. Lists therefore have their own held time, which advances as fast as a running list does. If it caught up at twice the
-normal rate, six lists met a limit that was computed for three: overflows in 7 of 16 trials. With room for 4.5, none.
+normal rate, six lists met a limit that was computed for three: overflows in 7 of 16 trials. With room for 4.5, none,
+except after a long exclusion of 45%: the two sets of members catch up on different times, and the AUC was 0.571 ± 0.033. Lists now catch up at 1.3 instead of 1.6 rounds a round.
 A short list should not wait minutes for that time, so the first 8 entries of a round's lists are also released like single ones.
 
 ## Who is behind

@@ -132,7 +132,7 @@ func (t *timeline) findListDelay(batchLimits []int) int {
 		if throttledCount > 0 {
 			span /= writeCount
 		}
-		if span < max(m.Speedup, m.PacedSpeedup) {
+		if (span+1)/2 < max(m.Speedup, m.PacedSpeedup) {
 			return s.round
 		}
 	}

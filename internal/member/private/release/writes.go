@@ -38,7 +38,8 @@ func (r *Rule) getListSpan(listWriteCount int) Position {
 	if allowance := max(1, int(r.tip.GetRate()/ledger.RateOne)); r.throttledCount > 0 && allowance < min(listWriteCount, writeCount) {
 		span = span * allowance / min(listWriteCount, writeCount)
 	}
-	return Position(span)
+	// After an exclusion, two sets of members catch up on different times, whose lists can coincide. So they use half of the room.
+	return Position(min(span, (span+positionsPerRound)/2))
 }
 
 // ExchangePositions swaps the positions of a member's single entries, which are in the order of submission,

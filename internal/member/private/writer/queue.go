@@ -106,10 +106,12 @@ func (q *queue) addRequests(pending []outbox.Pending) (added []*request) {
 			q.fixedEntries[shortID(r.entryID[:])] = r
 		}
 		q.relinkRequest(r, func() {})
-		if r.priority == prioritySingle {
+		switch r.priority {
+		case prioritySingle:
 			q.singles = q.singles.insertRequest(r, compareSequences)
-		} else if r.priority == priorityBatch {
+		case priorityBatch:
 			q.markListHead(r, pending[index].Round)
+		default:
 		}
 	}
 	return added
