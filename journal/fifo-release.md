@@ -29,7 +29,8 @@ Safety needs only that a round takes at most s rounds of time, chosen without lo
 Under a gap the table has almost no spare room, so only FIFO order bounds the wait, and it applies there.
 
 Released entries behind a held one of the same ordering key would accumulate and leave together. The old rule counted tokens per queue, in four files of the writer.
-Now a member swaps the times of its single requests until the oldest are the released ones. The count of a round is the same, and no counter exists.
+Now a member swaps the times of the requests of one order until the oldest are the released ones. The count of a round is the same, and no counter exists.
+At first it swapped among all its requests. That bounds the wait by T, but at 400 members most have a backlog, and the median of new entries was 15 s.
 
 ## Four ways in which a group could still reach K
 
@@ -90,11 +91,11 @@ the stripes and the announcements all take K from the configuration. One more us
 | New entries after repeated outages | Wait for the backlog | Do not wait |
 | `test/countleak` | 350 s on three cores | About 100 s of one |
 
-One run of real processes had 400 members on three cores, and froze a group's majority for 60 s at 40 entries a second. The last entry of the pause was saved 70 s after the thaw,
+One run of real processes, with the first kind of swap, had 400 members on three cores, and froze a group's majority for 60 s at 40 entries a second. The last entry of the pause was saved 70 s after the thaw,
 so **the target of 65 s is missed there**: no attempt was valid for 64 rounds, and the next two had a gap. Its busiest member posted 5.9 entries a second, above the declared 4.3, and needed 109 s.
 
 The busiest member has 4.3 entries a second and 8 writes, so its own arrivals decide its last seconds. The costs: an outage of over 36 minutes drains slower than
-before, a member's new entries wait for its own backlog, and on a large roster the rest of a new list waits for about as long as the drain has lasted.
+before, and on a large roster the rest of a new list waits for about as long as the drain has lasted.
 
 The worst AUCs of four colluders are those of the replayed time, over 1,200 rounds: 0.519 ± 0.020, and 0.534 ± 0.025 at 200 entries a second, over 200 pairs. The second
 interval includes 0.55. The overflow rate is about 1 in 10,000 tables of a drain, not the 1 in 30,000 of four normal deviations: the tail is skewed, and the decoys' rate varies.

@@ -168,31 +168,39 @@ func computeReleaseRound(steps []backlogStep, sentRound, queuedRound, savedRound
 }
 
 // computeExchangeRounds returns, for each request that may be single, the round from which it is certainly released.
-// A member spends each release on its oldest single request, so that follows from all that are queued together.
+// A member spends each release on the oldest single request of its ordering key, or of all that are ordered
+// by recipient. So that round follows from all of those that are queued together.
 func (t *timeline) computeExchangeRounds(steps []backlogStep) map[*request]int {
 	batchSizes, releaseRounds := map[int64]int{}, map[*request]int{}
 	for _, r := range t.ownRequests {
 		batchSizes[r.batch]++
 	}
-	var chain []*request
-	endRound := 0
+	chains, endRounds := map[queueID][]*request{}, map[queueID]int{}
 	for _, r := range t.ownRequests {
 		// An earlier transmission without a response may have been a single submission.
 		sentRound := t.getRound(r.StartTime)
 		if r.batch != 0 && batchSizes[r.batch] > 1 && t.getQueuedRound(r) == sentRound {
 			continue
 		}
-		if sentRound > endRound+sendDelay {
-			t.addChainRounds(releaseRounds, steps, chain, endRound)
-			chain = nil
+		queues, id := r.listQueues(), queueID{recipient: "*"}
+		if len(queues) == 0 {
+			continue
+		} else if queues[0].recipient == "" {
+			id = queues[0]
+		}
+		if sentRound > endRounds[id]+sendDelay {
+			t.addChainRounds(releaseRounds, steps, chains[id], endRounds[id])
+			chains[id] = nil
 		}
 		lastRound := cmp.Or(t.getCancellationRound(r), t.steps[len(t.steps)-1].round)
 		if r.isSaved {
 			lastRound = int(t.blocks[r.last.height].Round)
 		}
-		chain, endRound = append(chain, r), max(endRound, lastRound)
+		chains[id], endRounds[id] = append(chains[id], r), max(endRounds[id], lastRound)
 	}
-	t.addChainRounds(releaseRounds, steps, chain, endRound)
+	for id, chain := range chains {
+		t.addChainRounds(releaseRounds, steps, chain, endRounds[id])
+	}
 	return releaseRounds
 }
 

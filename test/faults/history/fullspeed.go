@@ -160,7 +160,10 @@ func (t *timeline) countReadyEntries(backlogSteps []backlogStep, batchLimits []i
 			releaseRound = max(releaseRound, computeReleaseRound(backlogSteps, t.getRound(r.StartTime), t.getQueuedRound(r), savedRound))
 		}
 		if r.batch != 0 && int(t.blocks[r.first.height].Round) >= listDelayRound {
-			// Only the entries after the head of a list show that it has started.
+			// Only the entries after the head of a list show that it has started. A new process holds it again.
+			if t.findPossibleRestart(max(firstRounds[r.batch], t.getRound(r.StartTime))+1, savedRound) > 0 {
+				savedCounts[r.batch] = 0
+			}
 			if savedCounts[r.batch]++; savedCounts[r.batch] <= listHeadCount+1 {
 				firstRounds[r.batch] = savedRound
 			}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -89,12 +90,13 @@ func restartRule(rule *release.Rule, tip ledger.Tip, queue []modelEntry) *releas
 
 // takeEntries splits queue into the entries that the member sends and those that wait.
 func (m releaseModel) takeEntries(rule *release.Rule, queue []modelEntry, roundsSinceReturn int) (sent []client.Entry, waiting []modelEntry) {
-	extraIndex := release.ExchangePositions(rule, queue, func(entry *modelEntry) *release.Position {
-		if entry.isBatch || m.holdsNewEntries {
+	release.ExchangePositions(rule, queue, func(entry *modelEntry) *release.Position {
+		if entry.isBatch || !m.hasOneOrderingKey {
 			return nil
 		}
 		return &entry.position
 	})
+	extraIndex := slices.IndexFunc(queue, func(entry modelEntry) bool { return !entry.isBatch && !rule.IsReleased(entry.position) })
 	if !rule.HasExtraRelease(0) {
 		extraIndex = len(queue)
 	}

@@ -42,7 +42,7 @@ func (r *Rule) getListSpan(listWriteCount int) Position {
 	return Position(min(span, (span+positionsPerRound)/2))
 }
 
-// ExchangePositions swaps the positions of a member's single entries, which are in the order of submission,
+// ExchangePositions swaps the positions of single entries that must leave in the given order,
 // until no held one precedes a released one. The round carries as many as before, and none waits for an earlier
 // one in its order. getPosition returns nil for an entry that is in flight. Call it after each StartRound that has a backlog.
 //

@@ -95,7 +95,26 @@ func (s *sender) startRound(round uint64) {
 		}
 	}
 	if s.plan.extraRequest = nil; isNew || s.rule.HasBacklog() {
-		if index := release.ExchangePositions(s.rule, s.queue.singles, getUnsentPosition); index < len(s.queue.singles) && s.rule.HasExtraRelease(s.extraPhase) {
+		s.exchangePositions()
+	}
+}
+
+// exchangePositions passes each release to the oldest request that the released one would wait for, and
+// selects the extra release. The records in runs count as one order, since their lanes overlap.
+func (s *sender) exchangePositions() {
+	for id, lane := range s.queue.lanes {
+		if id.orderingKey != 0 {
+			release.ExchangePositions(s.rule, lane, getUnsentPosition)
+		}
+	}
+	release.ExchangePositions(s.rule, s.queue.singles, func(r **request) *release.Position {
+		if !(*r).isInRuns {
+			return nil
+		}
+		return getUnsentPosition(r)
+	})
+	if s.rule.HasBacklog() && s.rule.HasExtraRelease(s.extraPhase) {
+		if index := slices.IndexFunc(s.queue.singles, func(r *request) bool { return getUnsentPosition(&r) != nil && !s.rule.IsReleased(r.position) }); index >= 0 {
 			s.plan.extraRequest = s.queue.singles[index]
 		}
 	}
@@ -117,9 +136,9 @@ func (q *queue) markListHead(r *request, round uint64) {
 	r.isListHead = q.listSize <= maxListHeadSize
 }
 
-// getUnsentPosition returns nil unless only the release rule or its order can hold the request.
+// getUnsentPosition returns nil unless the request is single, and only the release rule or its order can hold it.
 func getUnsentPosition(element **request) *release.Position {
-	if r := *element; r.stage == stageReady && !r.hasAttemptInFlight() {
+	if r := *element; r.priority == prioritySingle && r.stage == stageReady && !r.hasAttemptInFlight() {
 		return &r.position
 	}
 	return nil

@@ -61,7 +61,7 @@ func (h *harness) submitDuringOutage(roundCount, countPerRound int) (ids []ledge
 	return ids
 }
 
-// A roster of four releases 1.2 rounds of the backlog a round, and each member 0.6 further entries.
+// A round releases 1.2 rounds of the backlog. A restart holds the newest end again.
 func TestBacklogDrainsAtTheSpeedOfTheRule(t *testing.T) {
 	t.Parallel()
 	for _, cause := range outageCauses {
@@ -76,41 +76,58 @@ func TestBacklogDrainsAtTheSpeedOfTheRule(t *testing.T) {
 			}
 			h.runRounds(20)
 			savedCount := len(ids) - h.writer.GetQueuedCount()
-			h.expectState(ids[savedCount-10], StateSaved, "")
-			h.expectState(ids[savedCount+10], StateQueued, ReasonHeld)
-			if roundCount := 20 + h.drainQueue(); savedCount < 55 || savedCount > 95 || roundCount > 56 {
-				t.Errorf("%s, restarts %t: %d entries are saved after 20 rounds and all after %d, expected about 80 and 50", cause, restarts, savedCount, roundCount)
+			h.expectState(ids[10], StateSaved, "")
+			h.expectState(ids[len(ids)/2], StateQueued, ReasonHeld)
+			h.expectState(ids[len(ids)-10], StateSaved, "")
+			if roundCount := 20 + h.drainQueue(); savedCount < 50 || savedCount > 85 || roundCount > 56 {
+				t.Errorf("%s, restarts %t: %d entries are saved after 20 rounds and all after %d, expected about 70 and 50", cause, restarts, savedCount, roundCount)
 			}
 		}
 	}
 }
 
-func TestNewEntriesOfAnIdleMemberAreNotHeld(t *testing.T) {
+func TestBacklogIsHeldAndNewEntriesAreNot(t *testing.T) {
 	t.Parallel()
 	for _, cause := range outageCauses {
 		h := newHarness(t)
-		h.runOutage(600, cause)
 		h.runRounds(1)
-		h.submitUnorderedEntries("new", 20)
-		testutil.RequireEqual(t, "rounds after the "+cause, h.drainQueue(), 3)
+		h.skipRounds(300, true)
+		h.submitUnorderedEntries("backlog", 400)
+		h.runOutage(300, cause)
+		h.runRounds(1)
+		h.restartMember(h.disk)
+		newIDs := h.submitUnorderedEntries("new", 20)
+		h.runRounds(4)
+		for _, id := range newIDs {
+			h.expectState(id, StateSaved, "")
+		}
+		if h.runRounds(44); h.writer.GetQueuedCount() < 365 {
+			t.Errorf("%s: %d entries remain after 50 rounds, expected all but 30 extra releases", cause, h.writer.GetQueuedCount())
+		}
 	}
 }
 
-// The round carries as many entries as if the new ones had been sent, so none accumulates behind its ordering key.
-func TestNewEntriesPassTheirReleaseToOlderOnes(t *testing.T) {
+// The round carries as many entries as if the new ones had been sent, so none accumulates behind an older one.
+func TestNewEntriesPassTheirReleaseToThoseBeforeThem(t *testing.T) {
 	t.Parallel()
-	h := newHarness(t)
-	h.runRounds(1)
-	h.skipRounds(300, true)
-	oldIDs := h.submitUnorderedEntries("old", 6)
-	h.skipRounds(300, true)
-	h.runRounds(1)
-	newIDs := h.submitUnorderedEntries("new", 3)
-	if count := h.runRounds(1); count < 3 || count > 4 {
-		t.Errorf("the round has %d entries, expected 3 and at most one extra release", count)
+	for _, orderingKey := range []string{"", "key"} {
+		h := newHarness(t)
+		submitRecord := func(body string) ledger.Hash {
+			record := newRecord(body, "member-1")
+			record.OrderingKey = orderingKey
+			return h.submitAll(record)[0]
+		}
+		h.runRounds(1)
+		h.skipRounds(300, true)
+		h.submitUnorderedEntries("extra releases", 10)
+		oldIDs := []ledger.Hash{submitRecord("first"), submitRecord("second")}
+		h.skipRounds(300, true)
+		h.runRounds(1)
+		submitRecord("new")
+		h.runRounds(3)
+		h.expectState(oldIDs[0], StateSaved, "")
+		h.expectState(oldIDs[1], StateQueued, ReasonHeld)
 	}
-	h.expectState(oldIDs[2], StateSaved, "")
-	h.expectState(newIDs[0], StateQueued, ReasonHeld)
 }
 
 func TestListIsHeldUntilItsSubmissionTimeIsReleased(t *testing.T) {
