@@ -24,7 +24,7 @@ func TestRosterGrowsThroughPendingMembers(parent *testing.T) {
 	t.runCommand("change submit admit.json %s", online)
 	fingerprint := t.loadIdentity("members/a.pub").Fingerprint().String()
 	t.expectText(t.runCommand("configuration show %s", online), "Configuration: 1,", "6 active, of which a round needs 4",
-		"--cell-count=16", "member a "+fingerprint+" pending")
+		"--cell-count=128", "member a "+fingerprint+" pending")
 
 	t.expectFailure("configuration absent"+online, "does not know which members are connected")
 	t.expectFailure("change propose x.json --activate a --genesis genesis.json", "pass --admin")
@@ -41,9 +41,9 @@ func TestRosterGrowsThroughPendingMembers(parent *testing.T) {
 	t.runCommand("change submit activate.json %s", online)
 	t.runCommand("checkpoint export %s", online)
 	const offline = "--genesis genesis.json --checkpoint checkpoint.json"
-	t.expectText(t.runCommand("configuration show --json %s", offline), `"active_member_count":15`, `"cell_count":32`, `"round_capacity":40`)
+	t.expectText(t.runCommand("configuration show --json %s", offline), `"active_member_count":15`, `"cell_count":128`, `"round_capacity":140`)
 	t.expectText(t.runCommand("configuration history %s", offline), "Changes up to height 2: 2", "+ member a "+fingerprint,
-		"Saved at: height 2, 2026-01-01T00:00:01Z", "Active members: 6 to 15", "+ activation i - parameters")
+		"Saved at: height 2, 2026-01-01T00:00:01Z", "Active members: 6 to 15", "+ activation i", "--round-capacity=140")
 	t.expectFailure("configuration show --genesis genesis.json", "[admin checkpoint]")
 	t.expectFailure("configuration show --genesis genesis.json --admin=", "--admin is empty")
 }

@@ -5,6 +5,7 @@ import (
 
 	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/protocol/sizing"
 	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/ledger"
 )
@@ -24,4 +25,13 @@ func TestChangeGivesASmallRosterAMargin(t *testing.T) {
 	base := ledgertest.New(ledgertest.Options{MemberCount: 12, Parameters: ledger.DefaultParameters().WithRosterSize(12)}).Genesis.Configuration
 	proposal := Proposal{OverrideParameters: func(defaults ledger.Parameters) (ledger.Parameters, error) { return defaults, nil }}
 	testutil.RequireEqual(t, "attempt count", must.Get(proposal.BuildChange(State{Configuration: base})).Parameters.GetAttemptCount(), 112)
+}
+
+func TestDefaultTableFollowsAnActivation(t *testing.T) {
+	base := ledgertest.New(ledgertest.Options{MemberCount: 200, Parameters: sizing.WithDefaultTable(ledger.DefaultParameters(), 199)}).Genesis.Configuration.Clone()
+	base.Members[199].Pending = true
+	proposal := Proposal{OverrideParameters: func(defaults ledger.Parameters) (ledger.Parameters, error) { return defaults, nil }}
+	testutil.RequireEqual(t, "parameters of 199 active members", must.Get(proposal.BuildChange(State{Configuration: base})).Parameters, nil)
+	proposal.ActivateMembers = []string{base.Members[199].Name}
+	testutil.RequireEqual(t, "parameters of 200", *must.Get(proposal.BuildChange(State{Configuration: base})).Parameters, ledger.DefaultParameters())
 }
