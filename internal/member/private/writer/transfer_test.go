@@ -271,6 +271,12 @@ func TestDocumentsUnderRandomFaults(t *testing.T) {
 				_, _ = h.writer.Cancel(ids[random.IntN(len(ids))]) // Its status has the outcome.
 			case choice < 6:
 				h.sendRound() // It is void.
+			case choice < 9: // Public entries share no pack, so they can fill a round.
+				for index := range 1 + random.IntN(12) {
+					h.submitEntry(fmt.Sprint("entry ", step, " ", index), fmt.Sprint(index))
+				}
+			case choice == 9:
+				h.submitAll(newRecord(fmt.Sprint("first ", step), "member-2"), newIncompressibleRecord(byte(step), 3000))
 			default:
 				h.certifyRound(slices.DeleteFunc(h.sendRound(), func(ledger.Entry) bool { return random.IntN(20) == 0 })...)
 			}
