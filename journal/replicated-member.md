@@ -24,7 +24,7 @@ The new writer then waits for the earlier lease, as after any absence, and reads
 Servers need 4 rounds to give up on a silent process, and the others then wait 7 more. So a machine that hears nothing from the chosen one for 0.5 s
 *preempts*, with an incarnation that the servers prefer. That rule (`machines.Succession`) is in the public half, and reads only the link's flags.
 Whoever drops or replays datagrams can cause or prevent a preemption. A review caused 119 in 10 minutes, which muted the member, so a process now
-preempts at most twice in 5 minutes, and frequent changes raise an alarm. Beyond that limit, a failover takes the servers' 11 rounds.
+preempts at once at most twice in 5 minutes, and frequent changes raise an alarm. Beyond that limit it waits 15 s: the servers would keep an isolated leader for ever.
 A thawed leader at first campaigned before it had heard its successor. It now needs a choice by the servers that follows the successor's epoch.
 
 A follower reads its member's entries in each block up to the leader's *watermark*, so its `sent` archive stays current and a takeover reads few blocks.

@@ -31,6 +31,7 @@ type scene struct {
 	isDown        [MaxCount]bool
 	lacksServers  [MaxCount]bool
 	isCut         func(a, b int) bool
+	isLimited     bool
 }
 
 // listPreemptions applies fault after 20 s, and returns the machines that preempt and their delays.
@@ -41,6 +42,9 @@ func (s scene) listPreemptions(fault func(*scene)) string {
 	var events []string
 	for index := range s.count {
 		rules[index] = Succession{Index: index, Count: s.count}
+		if s.isLimited {
+			rules[index].nextPreemptionTime = 2 * preemptionInterval
+		}
 	}
 	for now := step; now < 2*time.Minute; now += step {
 		if now == faultTime {
@@ -92,6 +96,8 @@ func TestOneMachinePreemptsAndOnlyOnce(t *testing.T) {
 	} {
 		testutil.RequireEqual(t, name, scene{count: c.count}.listPreemptions(c.fault), c.expected)
 	}
+	// The servers keep an isolated machine, so nothing else ends this fault.
+	testutil.RequireEqual(t, "after many preemptions", scene{count: 3, isLimited: true}.listPreemptions(isolate(0)), "[1 after 16.5s]")
 }
 
 // A machine that preempts counts as a participant at once, and writes only after the previous leases have ended.

@@ -13,7 +13,7 @@ type Flags uint8
 const (
 	// FlagChosen means that the servers accept the machine's shares, or that it has just preempted.
 	FlagChosen Flags = 1 << iota
-	// FlagReachesServers means that the servers answer its shares or probes, and that it may preempt.
+	// FlagReachesServers means that the servers answer its shares or probes, and that it may preempt at once.
 	FlagReachesServers
 	// flagHearsChosen means that another machine, which this one hears, has FlagChosen.
 	flagHearsChosen
@@ -32,9 +32,9 @@ const (
 	startDuration = 10 * time.Second
 	// vacancyInterval keeps two sets of machines with one key from displacing each other at once.
 	vacancyInterval = time.Minute
-	// A process preempts at most twice per preemptionInterval, and once in the long run. Each preemption stops the
-	// member's writes for some rounds, and whoever drops datagrams of the link can cause one.
-	preemptionInterval = 5 * time.Minute
+	// A process preempts at once at most twice per preemptionInterval, and otherwise after limitedDelay. Each preemption
+	// stops the member's writes for some rounds, and whoever drops datagrams of the link can cause one.
+	preemptionInterval, limitedDelay = 5 * time.Minute, 15 * time.Second
 )
 
 // Peer is the latest datagram from another machine. Its zero value means that there was none.
@@ -65,13 +65,14 @@ func (s *Succession) Update(now time.Duration, own Flags, peers *[MaxCount]Peer)
 	if s.updateTime = now; now < s.claimEnd {
 		own |= FlagChosen
 	}
+	reachesServers, delay := own&FlagReachesServers != 0, time.Duration(0)
 	if now < s.nextPreemptionTime-preemptionInterval {
-		own &^= FlagReachesServers
+		own, delay = own&^FlagReachesServers, limitedDelay+time.Duration(s.Index)*rankDelay
 	}
 	isHeard := func(index int) bool {
 		return peers[index].ReceiveTime > 0 && now-peers[index].ReceiveTime < silenceTimeout
 	}
-	heardCount, delay := 0, time.Duration(0)
+	heardCount := 0
 	for index, peer := range peers[:s.Count] {
 		if !isHeard(index) {
 			continue
@@ -91,7 +92,7 @@ func (s *Succession) Update(now time.Duration, own Flags, peers *[MaxCount]Peer)
 		return own, false
 	}
 	switch vacancy := now - s.chosenTime - delay; {
-	case own&FlagReachesServers == 0 || vacancy <= 0:
+	case !reachesServers || vacancy <= 0:
 		return own, false
 	case s.chosenPeer > 0 && !isHeard(s.chosenPeer-1) && 1+heardCount >= s.Count-1:
 	case heardCount > 0 && vacancy > vacancyTimeout && now >= s.nextVacancyTime:
@@ -99,7 +100,7 @@ func (s *Succession) Update(now time.Duration, own Flags, peers *[MaxCount]Peer)
 	default:
 		return own, false
 	}
-	s.claimEnd, s.nextPreemptionTime = now+claimDuration, max(s.nextPreemptionTime, now)+preemptionInterval
+	s.claimEnd, s.nextPreemptionTime = now+claimDuration, min(max(s.nextPreemptionTime, now), now+preemptionInterval)+preemptionInterval
 	return own | FlagChosen, true
 }
 
