@@ -345,6 +345,9 @@ func (s *Machines) updateAlarm() {
 	s.member.ReportFailure(AlarmReplication, err)
 }
 
+// IsLinkPrivate is MachineOptions.IsLinkPrivate.
+func (s *Machines) IsLinkPrivate() bool { return s.options.IsLinkPrivate }
+
 // CallLeader is as in replication.Node.
 func (s *Machines) CallLeader(ctx context.Context, request []byte) (reply []byte, _ error) {
 	if node := s.node.Load(); node != nil {

@@ -39,6 +39,8 @@ func TestDocumentAndListOutliveTheLeaderAndAKeyRotation(t *testing.T) {
 	for index := range items {
 		items[index] = client.Submission{Recipients: recipients, Payload: sealtest.GenerateEvent(index)}
 	}
+	_, err := follower.SubmitDocument(t.Context(), client.Submission{Recipients: recipients}, client.File{Name: "large.pdf", Content: bytes.NewReader(make([]byte, 5<<20))})
+	testutil.RequireErrorContains(t, err, "post this body to the machine whose /readyz has the role leader")
 	startTime := time.Now()
 	file := must.Get(follower.SubmitDocument(t.Context(), client.Submission{Recipients: recipients}, client.File{Name: "bill.pdf", Content: bytes.NewReader(content)}))
 	t.Logf("the document is acknowledged after %v", time.Since(startTime))

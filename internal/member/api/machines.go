@@ -25,6 +25,9 @@ import (
 // leaderTimeout exceeds a failover. After that time without a leader, requests are refused at once.
 const leaderTimeout = 12 * time.Second
 
+// maxForwardedSize crosses a link with a fixed rate twice within a client's timeout of a minute.
+const maxForwardedSize = 4 << 20
+
 // forwardedRequest carries the rights of the client's token, since each machine has its own tokens.
 type forwardedRequest struct {
 	_              struct{} `cbor:",toarray"`
@@ -167,6 +170,9 @@ func (s *Service) newForwardedRequest(route route, r *request) (forwarded *forwa
 	}
 	if r.ContentLength != 0 {
 		forwarded.Body, err = r.ReadBody(route.class.getMaxBodySize())
+	}
+	if len(forwarded.Body) > maxForwardedSize && !s.options.Machines.IsLinkPrivate() {
+		return nil, newError(http.StatusRequestEntityTooLarge, "a follower passes on at most %d bytes: post this body to the machine whose /readyz has the role leader", maxForwardedSize)
 	}
 	return forwarded, err
 }
