@@ -3,9 +3,11 @@ package bench_test
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -64,7 +66,7 @@ func (w workspace) requireCorrectRun(arguments string) bench.Report {
 	// A pause can move every entry out of the traced rounds, and there is then no slowest one to describe.
 	if b := report.Breakdown; b == nil || len(b.Phases) != len(telemetry.Stages)+1 || b.Limit.P99 == 0 ||
 		b.Slowest.Certifying <= 0 && (b.Slowest.Count > 0 || report.VoidRounds == 0) {
-		w.Errorf("breakdown is %+v, expected every phase, the limit and the slowest entries", b)
+		w.Fatalf("breakdown is %+v, expected every phase, the limit and the slowest entries", b)
 	}
 	return report
 }
@@ -96,15 +98,28 @@ func TestRunFromSeparateCommands(t *testing.T) {
 		w.requireSuccess(server.Start())
 		t.Cleanup(func() { _ = server.Wait() }) // The end of the test's context kills it.
 	}
-	members := "members --start-time " + time.Now().Add(2*time.Second).Format(time.RFC3339Nano) + directoryFlags
-	first := w.newCommand(members + " --count 3")
-	w.requireSuccess(first.Start())
-	w.requireSuccess(w.newCommand(members + " --first 3 --count 2 --members-per-process 1").Run())
-	w.requireSuccess(first.Wait())
+	const members = "members --start-file start.json" + directoryFlags
+	first, second := w.newCommand(members+" --count 3"), w.newCommand(members+" --first 3 --count 2 --members-per-process 1")
+	w.requireSuccess(errors.Join(first.Start(), second.Start()))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	for _, name := range []string{"swarm-0-2", "swarm-3-4"} {
+		w.requireSuccess(devnet.WaitUntil(ctx, func() bool { return devnet.FileExists(devnet.GetReadyPath(filepath.Join(w.directory, "data", name))) }))
+	}
+	w.requireSuccess(devnet.WriteJSON(filepath.Join(w.directory, "start.json"), time.Now().Add(time.Second)))
+	w.requireSuccess(errors.Join(first.Wait(), second.Wait()))
 	if report := w.requireCorrectRun("report --layout layout --member-range 0-4@250ms results"); report.MemberRanges[0].LimitP99 < report.Breakdown.Limit.P99+249 || report.Delivered == 0 || report.List.Saved != 20 || report.DeliveryP99 == 0 || report.MemberRanges[0].Saved != report.Saved {
 		t.Errorf("report is %+v, expected delivered records and a member range with all entries", report)
 	}
 
+	// The message shows that both forms of --start-time are parsed.
+	for _, startTime := range []string{"1000000000", "2001-09-09T01:46:40Z"} {
+		command := w.newCommand("members --count 1 --start-time " + startTime + directoryFlags)
+		command.Env, command.Stderr = append(os.Environ(), "TZ=UTC"), nil
+		if output, _ := command.CombinedOutput(); !strings.Contains(string(output), "start-time 2001-09-09T01:46:40Z has already ended") {
+			t.Errorf("--start-time %s gives %q, expected a refusal that names that time", startTime, output)
+		}
+	}
 	if report, err := w.runReport("report --layout layout results/swarm-0-2.members.json"); err == nil || report.MissingMembers != 2 {
 		t.Errorf("partial results give %d missing members and error %v, expected 2 and a failure", report.MissingMembers, err)
 	}
