@@ -30,7 +30,7 @@ So every millisecond before the candidate counts, and none after it.
 | Finding | How we knew | Change | Gain by itself |
 | --- | --- | --- | --- |
 | Workers waited for one or two members that never came | Their closing times peaked at 70, 125, 180 and 235 ms, exactly where the tolerance rose by one member. 0.1% were missing anyway | Close after 17 ms without a part, if at most 1% are missing | Half and 90% of the workers closed at 73 and 78 ms instead of 129 and 173 |
-| One starved machine, with 3% of the members, held every round open | Every worker closed at the deadline, and that rescued 10 of its 200 members | Wait only for members that met the previous deadline, up to an eighth | 330 ms for everybody in that case; not measured |
+| One starved machine, with 3% of the members, held every round open | Every worker closed at the deadline, and that rescued 10 of its 200 members | Among at least 100, wait only for members that met the previous deadline, up to an eighth | 330 ms for everybody in that case; not measured |
 | Replicas without members held their empty lists for half of the deadline | All of them closed at 100 ms | They close at 35 ms | Up to 65 ms; not measured |
 | 25 tables over one link | Calculated | [Slices](table-reduction.md) | 135 to 175 ms, calculated |
 | The proposer sent the candidate to 14 replicas that had it | Calculated | It sends the hash | 44 ms of the link that also supplied its workers |
@@ -76,10 +76,27 @@ A paced summary keeps the time at which it was built. Stamping it when it leaves
 | Compact, 1a479032 | Quiet | 9.9, 5.6 | 7.6, 7.5; 15.0, 13.2 | 186; 203; 301; 477 in the second run |
 | Compact, ae53890, alternating with the next row | A fifth stolen | Two did not end in 110 s; 21.2 | 6.7; 13.4 | 710; 1,100; 1,377; 1,803 |
 | Compact, 9415bcf6, with the later start of the load | The same | 4.0, 14.3, 7.2 | 8.0, 6.6, 8.3; 14.1, 12.7, 14.8 | 327; 348; 489; 818 in the first run |
+| **Compact, 6abba688,** with the later start | 5, 2 and 0% stolen | **1.83, 1.56, 1.50** | 8.1, 7.9, 7.5; 14.8, 13.8, 13.0 | Below |
 | 200 a second from 1,500 members, ae53890 | Quiet | 0.80, 0.86 | 8.2; 12.1, 12.6 | 86; 115; 198; 261 |
+| **The same, 6abba688** | Quiet | **0.81, 0.78, 0.77** | 8.0; 11.8, 11.7, 11.2 | 78; 107; 193; 249 |
 
-The limits are 1.03 and 0.52 s. The third and fourth rows start their loads differently. Without the first 10 s of either, their p99 is 19.8 s against 3.0, 9.3 and 4.6.
-In every phase, the last participant had mostly waited for a core.
+The limits are 1.03 and 0.51 s. The third and fourth rows start their loads differently. Without the first 10 s of either, their p99 is 19.8 s against 3.0, 9.3 and 4.6.
+**Most of the fall from 4.4 to 1.5 s is that later start, and not faster code.** On a quiet host the processor time fell by about an eighth, from 24 to 21 cores.
+
+The median Compact run of 6abba688. Threads are running plus runnable, and the shares are those of the machine's 32 threads.
+
+| Phase, ms | Half | 90% | Last | Computing, sending, stolen, disk, waiting, % | Server threads | Member threads | Why the last was last, of 25 rounds |
+| --- | ---: | ---: | ---: | --- | --- | --- | --- |
+| Collect | 216 | 225 | 225 | 67, 17, 2, 1, 12 | 10 + 151 | 15 + 121 | Run queue 25 |
+| Audit | 230 | 235 | 235 | 30, 25, 2, 0, 43 | 11 + 23 | 9 + 93 | Late start 15 |
+| Select | 242 | 242 | 242 | 31, 25, 2, 0, 42 | 12 + 24 | 9 + 98 | Waiting 13 |
+| Combine | 250 | 250 | 250 | 26, 25, 1, 0, 47 | 10 + 23 | 9 + 91 | Late start 10 |
+| Order | 310 | 321 | 321 | 38, 38, 2, 0, 21 | 13 + 44 | 11 + 122 | Run queue 18 |
+| Certify | 334 | 351 | 351 | 70, 23, 2, 0, 5 | 7 + 25 | 22 + 220 | Late start 21 |
+| Deliver | 423 | 514 | 553 | 65, 15, 2, 0, 17 | 2 + 27 | 21 + 172 | Run queue 25 |
+
+A typical entry waited 535 ms for its round, 342 for the certificate and 131 for its block. The slowest 1% waited 908, 410 and 290. The machine computes in two bursts: all members
+finish their shares at one instant, and all verify the block at another. Real members do that on machines of their own.
 
 **The start was in the figure.** 6,000 members that start at one instant need 36,000 handshakes, which overloads the machine for several rounds. The load began once each member had been writable,
 while rounds were still left out. In two runs with a p99 of 9.9 and 5.6 s, the slowest entry of each second took 2 to 17 s in the first ten seconds, and 1.2 to 1.9 s afterwards.
@@ -103,4 +120,4 @@ On servers, the DPF's keystreams take 20% and the late words 13%. Half of the la
 1. **The slowest of 75 workers, twice a round.** On shared hosts the last list came 200 ms after the median, and the verdict's round trip to the slowest took 80 ms. A share exists at one worker only, so its work cannot be repeated elsewhere.
 2. **Links at 87%.** With 25 workers a group, a stall of 100 ms takes 0.7 s to make up. 28 workers would be at 80%, which is nine servers too many.
 3. **At 30,000 members and 400 entries a second,** `Derive` asks for 163 workers a group and rounds of 250 ms. Four replicas then need 120 ms to supply the content, and the lists take 40 ms between aggregators. Both are calculated.
-4. **One machine** needs about 2.3 ms per member and round, of which 0.8 ms is arithmetic and copying that every member must do. The target of 14 cores allows 1.3.
+4. **One machine** needs about 2.2 ms per member and round, of which an estimated 0.8 ms is arithmetic and copying that every member must do. The target of 14 cores allows 1.3.
