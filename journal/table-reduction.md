@@ -55,6 +55,11 @@ The verdict therefore has a fresh key for each worker, whose keystream the worke
 
 That work grows with N, but AES is about fifty times as fast as the link. Masks that cancel along a ring would be constant, but two dishonest workers could remove those between them.
 
+## Evidence
+
+Workers as reducers ran at the full world load, with one void round in 119. Replicas as reducers have run only in the simulator, and as 27 processes on one machine with 48 members.
+There, killing one reducing replica of each group voided no round. **Their gain on busy hosts is an inference from the first run, and has not been measured.**
+
 ## What stands in the way
 
 Slices from 25 workers reach a replica at the same time, up to 5.5 MB. A switch with a short queue drops part of that, and we have measured none.
