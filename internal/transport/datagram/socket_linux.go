@@ -134,7 +134,7 @@ func ReadBatch(descriptor int, handle func(datagram []byte, source *Address, arr
 			handle(datagram, &b.sources[index], now.Add(min(arrivalTime.Sub(now), 0))) // This adds a monotonic reading.
 		}
 	}
-	return count == batchLength
+	return true // An ICMP message can end a batch early.
 }
 
 // parseControl returns a segmentSize of 0 unless the read is coalesced.
