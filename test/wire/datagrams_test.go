@@ -21,6 +21,8 @@ type datagramChecker struct {
 	uploadSizes, downloadSizes []int
 	// roundUploadSize has both parts for each group, a report with each, and one for each standby.
 	roundUploadSize int
+	// totalSizes has the bytes of all shards of each downloaded frame.
+	totalSizes map[frameType]int
 }
 
 // measureShards returns the size of the datagrams of a frame, and their total.
@@ -44,7 +46,7 @@ func measureShards(frame frameType) (segmentSize, totalSize int) {
 
 // newDatagramChecker takes the early and the late part as the first uploadTypes.
 func newDatagramChecker(uploadTypes, downloadTypes []frameType) *datagramChecker {
-	c := &datagramChecker{roundUploadSize: ledger.GroupCount * datagram.ReportSize}
+	c := &datagramChecker{roundUploadSize: ledger.GroupCount * datagram.ReportSize, totalSizes: map[frameType]int{}}
 	for index, frame := range uploadTypes {
 		segmentSize, totalSize := measureShards(frame)
 		if c.uploadSizes = append(c.uploadSizes, segmentSize); index < 2 {
@@ -52,8 +54,8 @@ func newDatagramChecker(uploadTypes, downloadTypes []frameType) *datagramChecker
 		}
 	}
 	for _, frame := range downloadTypes {
-		segmentSize, _ := measureShards(frame)
-		c.downloadSizes = append(c.downloadSizes, segmentSize)
+		segmentSize, totalSize := measureShards(frame)
+		c.downloadSizes, c.totalSizes[frame] = append(c.downloadSizes, segmentSize), totalSize
 	}
 	return c
 }
@@ -70,6 +72,17 @@ func (c *datagramChecker) checkPacket(packet leakcheck.Packet) error {
 		return nil
 	}
 	return fmt.Errorf("a write of %v has %d bytes, expected datagrams of %v", packet.Flow, size, sizes)
+}
+
+// isRegularWithDatagrams allows any number of the workers' reports, which follow their own timers, up to maxReportCount.
+func (s *sizeChecker) isRegularWithDatagrams(sample leakcheck.Sample) bool {
+	const connectionCount, maxReportCount = 2 * ledger.GroupCount, 5 * ledger.GroupCount
+	sizes := s.datagrams.totalSizes
+	surplus := int(sample[leakcheck.DownloadBytes]) - 2*sizes[s.summary] - sizes[s.keySummary] - sizes[s.stripe]
+	isReports := func(size int) bool {
+		return size >= 0 && size%datagram.ReportSize == 0 && size <= maxReportCount*datagram.ReportSize
+	}
+	return int(sample[leakcheck.UploadBytes]) == s.datagrams.roundUploadSize && (isReports(surplus) || isReports(surplus-connectionCount*sizes[s.keys]))
 }
 
 func TestDatagramSizeCheck(t *testing.T) {

@@ -260,13 +260,12 @@ func checkFrameCounts(parts []sentPart, schedule leakcheck.Schedule) error {
 }
 
 // countRegularRounds counts the rounds with exactly three late parts, three early parts, three
-// summaries, one stripe, and session keys on no connection or on each. With datagrams it counts those
-// with exactly the parts and reports, because the workers' reports follow their own timers.
+// summaries, one stripe, and session keys on no connection or on each.
 func (s *sizeChecker) countRegularRounds(samples []leakcheck.Sample, usesDatagrams bool) (count int) {
 	const connectionCount = 2 * ledger.GroupCount
 	for _, sample := range samples {
 		if usesDatagrams {
-			if int(sample[leakcheck.UploadBytes]) == s.datagrams.roundUploadSize {
+			if s.isRegularWithDatagrams(sample) {
 				count++
 			}
 			continue

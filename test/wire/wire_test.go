@@ -126,6 +126,9 @@ func checkCoverage(t *testing.T, results []result) {
 		"refused batches": total.refusalCount,
 	}
 	for name, subset := range splitByTransport(results) {
+		if len(subset) < leakcheck.MinPairCount {
+			t.Errorf("%d pairs use %s, and the analysis needs %d", len(subset), name, leakcheck.MinPairCount)
+		}
 		total, _ := sumResults(subset)
 		counts["regular active rounds with "+name], counts["regular idle rounds with "+name] = total.regularCounts[0], total.regularCounts[1]
 	}
@@ -139,13 +142,16 @@ func checkCoverage(t *testing.T, results []result) {
 
 func checkScenariosShort(t *testing.T, executable string) {
 	b := openTestbed(t, executable, shortMemberCount, newParameters(defaultSendWindow, true))
-	for _, f := range faultCycle {
-		b.runTrial(mixedWorkloads, f, shortRoundCount)
-	}
 	// Half of the members crash in this trial, so its rounds are void and leave no gap.
 	withoutGap := catchUpWorkload
 	withoutGap.needsCatchUp = false
-	b.runTrial([]workload{collisionWorkload, withoutGap}, noFault, 2*shortRoundCount)
+	// Each transport has half of the pairs, so two passes give each 48.
+	for range 2 {
+		for _, f := range faultCycle {
+			b.runTrial(mixedWorkloads, f, shortRoundCount)
+		}
+		b.runTrial([]workload{collisionWorkload, withoutGap}, noFault, 2*shortRoundCount)
+	}
 	checkCoverage(t, b.results)
 	if analyzeResults(t, "all scenarios", b.results).HasLeak || len(listLeakingTransports(t, "all scenarios", b.results)) > 0 {
 		t.Error("the traffic depends on the members' activity")
