@@ -34,26 +34,28 @@ TCP's acknowledgments come from the kernel. Ours come from a process whose timin
 - **Limits must not depend on the reader.** With a window of 64 blocks that the handler opens, 65 small datagrams would have timed the handler. Complete blocks now leave the window at once.
 - **The socket** is not in Go's poller, and closes only in a flush, since the kernel answers datagrams for a closed port. It needs a buffer of 2 MiB, or the member stays on TCP.
 
-Half of the wire test's pairs use datagrams. Its short form gave an AUC of 0.489 [0.431, 0.539] per round, and detected a planted millisecond on each transport.
+Half of the wire test's pairs use datagrams. Its short form gave those an AUC of 0.505 [0.479, 0.526] per round, and detected a planted millisecond on each transport.
 **Its first run passed the leak check without a single datagram:** the test cluster locked its ports with UDP sockets. Only the demand for rounds with the exact bytes showed that.
-The long form has not run with datagrams, and no form has loss.
+At first each transport also had too few pairs for an analysis of its own, which a review found. The long form has not run with datagrams, and no form has loss.
 
 ## Results
 
-`test/network`, on 5 to 10 cores of a busy machine. "TCP" is the same commit with the threshold at an hour. Each figure is one run, in seconds.
+`test/network`, on 4 to 10 cores of a busy machine. "TCP" is the same commit with the threshold at an hour. Each figure is one run, in seconds.
 
 | Scenario | Transport | Near p99 | Far p99 | Changes of worker |
 | --- | --- | --- | --- | --- |
 | `reference` | TCP | 2.49 | 3.07 | 103 |
 | | **Datagrams** | 1.84, 2.04 | 1.83, 1.93 | 0, 6 |
-| `far-compact` | TCP | 1.46 | 2.42 | 2 |
-| | **Datagrams** | 1.36 | 1.70 | 0 |
+| `far-compact`, alternating | TCP | 1.46, 1.59, 1.51 | 2.42, 2.25, 2.59 | 2, 4, 4 |
+| | Datagrams, with TCP's lead of 575 ms | 1.43 | 2.62 | 2 |
+| | **Datagrams, with a lead of about 100 ms** | 1.36, 1.41, 1.24 | 1.70, 1.66, 1.46 | 0, 0, 0 |
 | `far-world` | **Datagrams** | 0.77, 0.77, 0.80 | 1.11, 1.18, 1.23 | 0, 0, 2 |
 | `far-world-replicas-cut` | **Datagrams** | 0.88 | 1.15 | 30 |
+| `far-world-members-cut`: they follow the tip 6 s after the cut, and drain in 21 s | **Datagrams** | 1.21 | 30 | 101 |
 | `slow-links-reference` | TCP | 63 | 70 | 1,080 |
 | | Datagrams | 64 | 74 | 1,501 |
 
-In `reference` the *near* members gain too: far ones took 1.5 times the bytes from the same links. A [slow link for all servers](../docs/benchmarking.md#on-emulated-links) defeats both transports.
+At the Compact load with idle links, the whole gain is thus the shorter lead that parity permits. In `reference` the *near* members gain too: far ones took 1.5 times the bytes from the same links. A [slow link for all servers](../docs/benchmarking.md#on-emulated-links) defeats both transports.
 
 | Cost | TCP | Datagrams |
 | --- | --- | --- |
@@ -81,11 +83,13 @@ The first version had the prototype's rules, with one report a round instead of 
 
 Loss and delay cannot tell a member's own slow link from a server's shared one, and we wasted three rules on trying. The *spacing* of a burst's arrivals can, because a queue does not change it.
 The report carries one bit for that. With 40 sessions on a shared link that has 60% of their demand, the link drops about 5% from the seventh second on, and stays full.
+On the separate machines at 664ad19b, far members then had 99% of their blocks within 0.5 to 0.75 s of the round's far median, except on one machine that lacked processors.
 A member's own link of 12 Mbit/s takes four rounds to find. The rejected rules were not committed.
 
 ## What stands in the way
 
 - **Loss in bursts.** An outage of 20 ms exceeds any parity. It costs an upload its round, and a content 0.4 to 0.8 s. Reports between the windows would halve the latter, and need a pause of private work each.
+- **One overdue content costs 64 rounds of 450 ms.** The member then asks another group, which serves it last. That was most of the remaining tail on those machines. A shorter first period is untried.
 - **A firewall that passes probes and polices the rest** leaves a member on slow datagrams. Blocking UDP altogether is the remedy.
 - **A member's uplink must carry its parts in half of the time,** because it sends only under the pause: about 7 Mbit/s at the world load.
 - **The simulator models only TCP** for far members, which is now the fallback. The stripes and the spare connection remain for it.

@@ -129,6 +129,7 @@ var scenarios = append([]scenario{
 	{"far-world", newFarTopology(worldLoad, 1500), time.Minute, nil, map[metric]float64{metricNearP99: 1.8, metricFarP99: 2}},
 	{"far-world-jumbo", newFarTopology(worldLoad, jumboMTU), time.Minute, nil, map[metric]float64{metricNearP99: 1.8, metricFarP99: 2}},
 	{"far-world-replicas-cut", newFarTopology(worldLoad, 1500), time.Minute, []fault{{15 * time.Second, 40 * time.Second, cutOffHosts(selectOtherReplicas)}}, map[metric]float64{metricFarP99: 3}},
+	{"far-world-members-cut", newFarTopology(worldLoad, 1500), 80 * time.Second, []fault{{15 * time.Second, 35 * time.Second, cutOffHosts(selectFarHost)}}, map[metric]float64{metricNearP99: 2.5, metricDrain: 40}},
 	{"aggregators-cut", referenceTopology, 2 * time.Minute, newLongFault(cutOffHosts(selectAggregators)), map[metric]float64{metricP99: 3, metricMaximum: 8}},
 	{"far-members-cut", referenceTopology, 200 * time.Second, newLongFault(cutOffHosts(selectFarHost)), map[metric]float64{metricNearP99: 2.5, metricDrain: 120}},
 	{"lan", lanTopology, time.Minute, nil, map[metric]float64{metricP99: 1.5}},
