@@ -102,3 +102,8 @@ A worker's process took about 0.9 cores for 760 Mbit/s out and 440 in. A real id
 3. **A late worker demotes its aggregator.** Aggregators changed 18 times during the load, and members changed their worker 19,704 times.
 
 The benchmark's check failed too, by two faults of its own. It counted members above the last height of its ledger copies as divergent, and reported 33 entries as misreported, probably those whose lagging authors had not yet seen them.
+
+## The fourth question
+
+The session rates, the ejection rule and the fan-out have changed for what the first runs showed, and none of those faults appears on one machine. Are they gone?
+This needs the machines of the first question again: one run without a fault, one with a slow aggregator, and one in which all three aggregators are killed.
