@@ -107,3 +107,20 @@ The benchmark's check failed too, by two faults of its own. It counted members a
 
 The session rates, the ejection rule and the fan-out have changed for what the first runs showed, and none of those faults appears on one machine. Are they gone?
 This needs the machines of the first question again: one run without a fault, one with a slow aggregator, and one in which all three aggregators are killed.
+
+Commit 664ad19b, on machines of which some had only AVX2. We stopped after two of the three runs, because both showed faults to fix first.
+
+| | No fault | One aggregator's link at 300 Mbit/s for 30 s |
+| --- | --- | --- |
+| p50; p99, s | 1.66; **76**, with 27 entries queued | 1.47; 9.39 |
+| p99 near; far; the busiest author | 2.32; 102; 2.13 | 9.21; 11.7; 8.71 |
+| Limit of the p99, near; far | 1.52; 1.74 | 1.49; 1.71 |
+| 90% have collected; combined; certified; the block, ms | 406; 527; 613; 1,191 | 78; 155; 218; 830 |
+| Void rounds; changes of worker | 0; 3,477 | 5; 1,700 |
+
+The limits are lower than above, because the benchmark now computes the p99 of the sum instead of adding two p99s.
+
+- In the first run, one far machine lost 4.6 of its 8 cores to its host. Its 200 members fell behind and did not recover. Without them the p99 was 2.43 s, and 2.92 s for far members.
+- Those 3% of the members also kept workers waiting until the deadline. That cost every other member 300 ms in nearly every round.
+- A sealed record now reaches its recipient 0.1 s after it is saved, instead of 0.8 s: a long poll no longer waits for the proof that its page is the last.
+- The slow aggregator was ejected after 5.8 s, and the other two groups changed their aggregators too. No block came for 6.4 s.
