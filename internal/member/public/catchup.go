@@ -66,9 +66,9 @@ func (l *links) takeCatchUpSignal(state *chainState) bool {
 }
 
 // isContentDue reports whether a source of stripes has announced the block at height, or may have
-// that announcement in transit behind a stripe.
+// that announcement in transit behind a stripe. Sources keep the order, so a later block ends the wait.
 func (l *links) isContentDue(height uint64) bool {
-	return slices.ContainsFunc(l.stripes.requested.sources[:], func(c *connection) bool {
+	return l.receiver.completeHeight.Load() <= height && slices.ContainsFunc(l.stripes.requested.sources[:], func(c *connection) bool {
 		return c != nil && c.isOpen() && c.firstHeight != 0 && c.firstHeight <= height
 	})
 }

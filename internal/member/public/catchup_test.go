@@ -18,3 +18,13 @@ func TestOnlyWithheldEntriesChangeThePayloadGroup(t *testing.T) {
 		testutil.RequireEqual(t, "source shift", l.stripes.shift, expected)
 	}
 }
+
+func TestLaterBlockEndsTheWaitForAContent(t *testing.T) {
+	s := newFixture(t)
+	s.runRounds(5)
+	height := s.links.chain.getState().tip.Height + 1
+	for completeHeight, expected := range map[uint64]bool{0: true, height + 1: false} {
+		s.links.receiver.completeHeight.Store(completeHeight)
+		testutil.RequireEqual(t, "content is due", s.links.isContentDue(height), expected)
+	}
+}

@@ -16,6 +16,8 @@ type receiver struct {
 	assembler delivery.Assembler
 	// blockTime is the monotonic time at which stripes last completed a block.
 	blockTime atomic.Int64
+	// completeHeight is the highest height whose stripes wait only for earlier blocks, or 0.
+	completeHeight atomic.Uint64
 }
 
 // handleAnnouncement handles the part of a summary frame that follows its report.
@@ -73,6 +75,7 @@ func (l *links) assembleBlocks(addFrame func(*delivery.Assembler) error) error {
 			l.recordInvalidBlocks(errs)
 		}
 	}
+	l.receiver.completeHeight.Store(l.receiver.assembler.FindCompleteHeight())
 	return nil
 }
 

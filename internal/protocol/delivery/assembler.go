@@ -107,34 +107,52 @@ func (a *Assembler) AssembleBlock(height uint64, accept func(block *ledger.Block
 // wholeContent is the only slice of a content that is not divided.
 var wholeContent = Stripe{Count: 1}
 
+// FindCompleteHeight returns the highest announced height whose stripes have all arrived, or 0.
+func (a *Assembler) FindCompleteHeight() (height uint64) {
+	for group, announcements := range a.announcements {
+		for _, announcement := range announcements {
+			if _, _, isComplete := a.findStripes(uint8(group), announcement.ContentID); isComplete {
+				height = max(height, announcement.Block.Header.Height)
+			}
+		}
+	}
+	return height
+}
+
 // joinContent returns the padded content id, or nil if stripes are missing. Except for wholeContent,
-// that is a new node buffer. The latest stripe of group decides which other stripes fit.
+// that is a new node buffer.
 func (a *Assembler) joinContent(group uint8, id ContentID) ([]byte, stripeHeader) {
-	var own receivedStripe
+	own, stripes, isComplete := a.findStripes(group, id)
+	switch {
+	case !isComplete:
+		return nil, own.stripeHeader
+	case own.Stripe == wholeContent:
+		return own.frame[stripeHeaderSize:], own.stripeHeader
+	}
+	return joinStripes(stripes, own.Stripe.Count, len(own.frame)-stripeHeaderSize), own.stripeHeader
+}
+
+// findStripes returns the latest stripe of the content id from group, and by index those that fit it.
+func (a *Assembler) findStripes(group uint8, id ContentID) (own receivedStripe, stripes [StripeIndexCount][]byte, isComplete bool) {
 	for _, received := range a.stripes[group] {
 		if received.ContentID == id {
 			own = received
 		}
 	}
 	if own.frame == nil {
-		return nil, own.stripeHeader
+		return own, stripes, false
 	}
-	if own.Stripe == wholeContent {
-		return own.frame[stripeHeaderSize:], own.stripeHeader
-	}
-	var stripes [StripeIndexCount][]byte
 	missingCount := own.Stripe.Count - 1
 	stripes[own.Stripe.Index] = own.frame[stripeHeaderSize:]
-	for _, other := range slices.Concat(a.stripes[:]...) {
-		if missingCount > 0 && other.ContentID == id && other.Stripe.Count == own.Stripe.Count && len(other.frame) == len(own.frame) && stripes[other.Stripe.Index] == nil {
-			stripes[other.Stripe.Index] = other.frame[stripeHeaderSize:]
-			missingCount--
+	for _, queue := range a.stripes {
+		for _, other := range queue {
+			if missingCount > 0 && other.ContentID == id && other.Stripe.Count == own.Stripe.Count && len(other.frame) == len(own.frame) && stripes[other.Stripe.Index] == nil {
+				stripes[other.Stripe.Index] = other.frame[stripeHeaderSize:]
+				missingCount--
+			}
 		}
 	}
-	if missingCount > 0 {
-		return nil, own.stripeHeader
-	}
-	return joinStripes(stripes, own.Stripe.Count, len(own.frame)-stripeHeaderSize), own.stripeHeader
+	return own, stripes, missingCount == 0
 }
 
 // dropBelow erases the announcements of lower heights, and their groups' stripes.

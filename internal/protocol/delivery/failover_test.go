@@ -15,3 +15,12 @@ func TestAnnouncementWithoutAStripeHidesNoLaterOne(t *testing.T) {
 	isAccepted, _ := assembler.AssembleBlock(1, verify)
 	testutil.RequireEqual(t, "block is accepted", isAccepted, true)
 }
+
+func TestCompleteHeightNeedsEnoughStripes(t *testing.T) {
+	chain, _ := newChain(2)
+	var assembler delivery.Assembler
+	for index, expected := range []uint64{0, 2} {
+		addFrames(t, &assembler, uint8(index), chain.Blocks[1], delivery.Stripe{Count: 2, Index: uint8(index)}, 0)
+		testutil.RequireEqual(t, "complete height", assembler.FindCompleteHeight(), expected)
+	}
+}
