@@ -30,7 +30,7 @@ const (
 // loadMonitor is what the server knows about its own resources.
 type loadMonitor struct {
 	load protocol.ServerLoad
-	// computeLag is the part of the latest used round, beyond half, that work for members took.
+	// computeLag is the part of the latest used round, beyond three quarters, that work for members took.
 	computeLag time.Duration
 	// stallTime is the monotonic time at which the latest stall ended.
 	stallTime time.Duration
@@ -137,7 +137,7 @@ func (s *Server) measureLoad(now time.Duration) {
 // the bottleneck that it had at the ejection.
 func (m *loadMonitor) addSample(sample roundSample) {
 	load, processorUse := &m.load, capacity.GetUse(m.load).Processors
-	m.computeLag = max(0, sample.busyDuration-sample.duration/2)
+	m.computeLag = max(0, sample.busyDuration-sample.duration*3/4)
 	hasOverdueMembers := load.OverdueCount > max(1, load.MemberCount/3)
 	isDiskSlow := sample.syncDuration >= minSlowDuration
 	if isDiskSlow {

@@ -25,9 +25,14 @@ const (
 	settleDuration = 16 * time.Second
 	// maxExtraLatency is the most by which one slow server per group may raise the p99 of a run.
 	maxExtraLatency = time.Second
+	// voidRoundLatency is what a void round costs a far member, which has sent the next one before it knows.
+	voidRoundLatency = 2 * time.Second
 	// maxOnsetLatency bounds the cases that miss that target.
 	maxOnsetLatency = 4500 * time.Millisecond
 )
+
+// stoppingFaults void the round in progress if they hit an aggregator, to whose key members have encrypted.
+var stoppingFaults = []string{"disk", "outbound partition", "inbound partition", "repeated cuts"}
 
 // slowFault makes one server slow until endTime. An alarm of kind alarm must name that server.
 type slowFault struct {
@@ -310,11 +315,15 @@ func TestSlowServers(t *testing.T) {
 			t.Run(faultName+"/"+selectionName, func(t *testing.T) {
 				t.Parallel()
 				runMeasurement(t, func(s *simulation) serviceCost { return s.measureSlowServers(fault, selectReplicas) }, func(cost serviceCost) error {
-					switch healthy := getHealthyCost(); {
+					healthy, extraLatency := getHealthyCost(), maxExtraLatency
+					if slices.Contains(stoppingFaults, faultName) && selectionName != "other replicas" {
+						extraLatency += time.Duration(cost.voidCount) * voidRoundLatency
+					}
+					switch {
 					case slices.Max(cost.aggregatorChanges[:]) > 1 || cost.p99 > healthy.p99+maxOnsetLatency:
 						return fmt.Errorf("the cost exceeds one change of aggregator and %v: %v", maxOnsetLatency, cost)
-					case cost.p99 > healthy.p99+maxExtraLatency:
-						return fmt.Errorf("the p99 is %v, expected at most %v", cost.p99, healthy.p99+maxExtraLatency)
+					case cost.p99 > healthy.p99+extraLatency:
+						return fmt.Errorf("the p99 is %v, expected at most %v", cost.p99, healthy.p99+extraLatency)
 					}
 					return nil
 				})
@@ -370,9 +379,8 @@ func runSlowServerTests(t *testing.T, arguments ...string) (output string, err e
 // longBursts is the case of TestNoisyHosts in which rounds last over a second.
 const longBursts = "^TestNoisyHosts$/_100ms$"
 
-// missedTargets are the cases of TestSlowServers that can lose whole rounds before the ejection. A round
-// is lost with its aggregator, to whose key members have encrypted.
-const missedTargets = "^TestSlowServers$/^(link|egress|disk|repeated_cuts|.*_partition)$|^TestSlowServers$/./^other_replicas$"
+// missedTargets are the cases of TestSlowServers that can lose whole rounds before the ejection.
+const missedTargets = "^TestSlowServers$/^(link|egress)$|^TestSlowServers$/./^other_replicas$"
 
 func TestSlowServersAndNoisyHostsMeetTheirTargets(t *testing.T) {
 	_, err := runSlowServerTests(t, "-test.run=^(TestSlowServers|TestNoisyHosts)$", "-test.skip="+missedTargets+"|"+longBursts)

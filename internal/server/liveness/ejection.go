@@ -21,7 +21,7 @@ const (
 	// maxUse is the share of its link and processors that the median server may need after an ejection.
 	maxUse = 0.9
 	// A link that is used to minBusyUse has queues without any fault, and one bad burst shows in a second of
-	// samples. While it carries minThroughputShare of the typical bytes per member, an ejection takes two bad rounds in a row.
+	// samples. While it carries minThroughputShare of the typical bytes per member and blocks are timely, an ejection takes two bad rounds in a row.
 	minBusyUse, minThroughputShare = 0.4, 0.8
 	busyTolerance, busyExcess      = 100 * time.Millisecond, 800 * time.Millisecond
 	// overloadSample is the typical mean from which all servers are slow, and none that runs can be spared.
@@ -140,7 +140,7 @@ func (m *healthMonitor) getRecord(id ledger.ServerID) *healthRecord {
 
 // measureServers runs once per HeartbeatInterval. A replica without a quorum cannot tell a
 // peer's failure from its own.
-func (m *healthMonitor) measureServers() {
+func (m *healthMonitor) measureServers(isRoundOverdue bool) {
 	d, now := m.detector, m.detector.source.Now()
 	hasQuorum := d.ownStatus.IsReady && d.GetGroupsWithoutQuorum() == 0
 	typical, isOverloaded := m.updateTypicalSample()
@@ -163,7 +163,7 @@ func (m *healthMonitor) measureServers() {
 			r.delayTime = now
 		}
 		allowance, excessLimit := sampleTolerance+typical*3/2, minExcess+2*typicalPeak
-		if m.isLinkBusyAndSufficient(id, typicalThroughput) {
+		if !isRoundOverdue && m.isLinkBusyAndSufficient(id, typicalThroughput) {
 			allowance, excessLimit = max(allowance, busyTolerance), excessLimit+busyExcess
 		}
 		wasUp := r.isUp

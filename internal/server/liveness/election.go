@@ -117,7 +117,7 @@ func (e *Elector) Configure() {
 // called once per HeartbeatInterval.
 func (e *Elector) CastVotes() {
 	d, status := e.detector, &e.detector.ownStatus
-	e.health.measureServers()
+	e.health.measureServers(e.candidateRound < e.endedRound)
 	e.cutOffCount++
 	if e.reachesLowerAggregators() {
 		e.cutOffCount = 0

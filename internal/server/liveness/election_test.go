@@ -234,7 +234,11 @@ func TestOnlyAnOutlierIsEjected(t *testing.T) {
 			n.runFor(2 * time.Second)
 			n.getReplica(0, 0).lag = 0
 		}, 0},
-		"one bad round on a busy link":                 {lagOnBusyLinks(time.Second, 64e4), 0},
+		"one bad round on a busy link": {lagOnBusyLinks(time.Second, 64e4), 0},
+		"one bad round on a busy link, and an overdue block": {func(n *testNetwork) {
+			n.runRound(0, ledger.TableDecoded)
+			lagOnBusyLinks(time.Second, 64e4)(n)
+		}, 1},
 		"two bad rounds on a busy link":                {lagOnBusyLinks(2*time.Second, 64e4), 1},
 		"one bad round on a link with less throughput": {lagOnBusyLinks(time.Second, 45e4), 1},
 		"a lag of more than the group can spare":       {func(n *testNetwork) { n.getReplica(0, 0).lag, n.getReplica(0, 1).lag = time.Second, time.Second }, 1},
