@@ -42,7 +42,7 @@ func TestEjectedServerKeepsItsBottleneck(t *testing.T) {
 	m.addSample(idle)
 	testutil.RequireEqual(t, "bottleneck after a restart", m.load.Bottleneck, protocol.ResourceNone)
 	m.addSample(roundSample{duration: time.Second, busyDuration: time.Second})
-	testutil.RequireEqual(t, "lag of a saturated round", m.computeLag, time.Second/2)
+	testutil.RequireEqual(t, "lag of a saturated round", m.computeLag, time.Second/4)
 	for range 60 {
 		m.addSample(idle)
 		testutil.RequireEqual(t, "bottleneck during the ejection", m.load.Bottleneck, protocol.ResourceProcessors)

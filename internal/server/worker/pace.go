@@ -15,6 +15,8 @@ const (
 	minQueueDelay = 250 * time.Millisecond
 	// overloadMemory is the time for which a sign of overload counts.
 	overloadMemory = time.Second
+	// ejectionDuration is the time in which an ejected server loses its members and its role.
+	ejectionDuration = 3 * time.Second
 	// maxBriefDuration is the time after which signs of overload without a timely block are no stall.
 	maxBriefDuration = 5 * time.Second
 	// maxUnconfirmedPipeline is the longest pipeline that earlier blocks alone predict.
@@ -28,6 +30,8 @@ const (
 type pace struct {
 	// resumeTime is the ledger time of the latest RecordStall.
 	resumeTime time.Time
+	// ejectionTime is when Worker.ejected last gained a server.
+	ejectionTime time.Time
 	// openRound is the oldest open round, or the current one if that is closed. Sessions read it without the mutex.
 	openRound atomic.Uint64
 	// blockRound is that of the latest block, and blocks are the latest ones, indexed by height modulo their number.
@@ -71,12 +75,17 @@ func (w *Worker) IsRoundUsed(number uint64) bool { return w.schedule.IsUsed(numb
 // isPaced reports whether rounds are left out, or this worker asks for that.
 func (w *Worker) isPaced() bool { return w.schedule.IsPaced() || w.pace.fallbackShift > 0 }
 
-// HasBacklog reports whether the parts of most members have recently waited in queues.
-func (w *Worker) HasBacklog() bool { return w.pace.hasBacklog }
+// HasBacklog reports whether the parts of most members have recently waited in queues, or would if they were sent.
+func (w *Worker) HasBacklog() bool { return w.pace.hasBacklog || w.pace.isOverloadLasting() }
+
+// isOverloadLasting reports whether signs of overload have outlasted a stall, without a timely block since.
+func (p *pace) isOverloadLasting() bool {
+	return !p.overloadStartTime.IsZero() && p.overloadEndTime.Sub(p.overloadStartTime) > maxBriefDuration
+}
 
 // hasQueues reports whether members' parts or servers' messages wait in queues. A round without a block is
 // then probably in progress. Otherwise it is probably lost.
-func (w *Worker) hasQueues() bool { return w.HasBacklog() || w.pace.queueDelay > 0 }
+func (w *Worker) hasQueues() bool { return w.pace.hasBacklog || w.pace.queueDelay > 0 }
 
 // isOverloaded also holds between the rounds of an overload, when the queues are empty.
 func (w *Worker) isOverloaded() bool { return w.isPaced() || w.hasQueues() }
@@ -96,6 +105,9 @@ func (w *Worker) getLongestPipeline(now time.Time, needsVerdict bool) (pipeline 
 func (w *Worker) computeRequest(number uint64, r *round) admission.Request {
 	configuration, now := w.identity.Configuration, w.options.Clock.Now()
 	pipeline, hasQueues := w.pace.pipelines[0], w.hasQueues() || w.pace.fallbackShift > 0 && number > w.schedule.GetLastNamedRound()
+	if now.Sub(w.pace.ejectionTime).Abs() < ejectionDuration && !w.schedule.IsPaced() {
+		hasQueues = false // the slow server and the move of its members explain them, and both end soon
+	}
 	if !hasQueues {
 		pipeline = min(pipeline, w.pace.pipelines[1]) // one late block is more likely the result of a failure
 	} else if number <= w.schedule.GetLastNamedRound()+admission.Lag {
@@ -167,7 +179,7 @@ func (w *Worker) setFallback(now time.Time) {
 	case w.pace.collectDelay > getMaxCollectDelay(parameters) && w.pace.collectedRound > w.pace.blockRound:
 		// The rounds are lost, and the next ones would be too. Only a timely one shows that the overload has ended.
 		w.pace.fallbackShift = admission.GetFallbackShift(2 + uint64(w.pace.collectDelay/parameters.RoundDuration))
-	case !w.pace.overloadStartTime.IsZero() && w.pace.overloadEndTime.Sub(w.pace.overloadStartTime) > maxBriefDuration && w.pausedGroups == 0:
+	case w.pace.isOverloadLasting() && w.pausedGroups == 0:
 		// The queues have drained only because members wait.
 		w.pace.fallbackShift = admission.MaxFallbackShift - 1
 	default:

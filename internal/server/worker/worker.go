@@ -132,6 +132,9 @@ func (w *Worker) SetLedgerState(pausedGroups uint8, isNextBlockSigned bool) {
 func (w *Worker) SetEjectedServers(ejected protocol.ServerSet) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	if !w.ejected.ContainsAll(&ejected) {
+		w.pace.ejectionTime = w.options.Clock.Now()
+	}
 	w.ejected = ejected
 }
 
