@@ -181,7 +181,7 @@ func (w *Worker) setFallback(now time.Time) {
 		w.pace.fallbackShift = admission.GetFallbackShift(2 + uint64(w.pace.collectDelay/parameters.RoundDuration))
 	case w.pace.isOverloadLasting() && w.pausedGroups == 0:
 		// The queues have drained only because members wait.
-		w.pace.fallbackShift = admission.MaxFallbackShift - 1
+		w.pace.fallbackShift = uint8(min(w.pace.overloadEndTime.Sub(w.pace.overloadStartTime)/maxBriefDuration, admission.MaxFallbackShift-1))
 	default:
 		w.pace.fallbackShift = 0
 	}
