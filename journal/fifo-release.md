@@ -72,6 +72,7 @@ After 6 void rounds at gap 2, nine rounds of arrivals wait, and a table carries 
 
 | Option | Backlog; later entries, p99 | Why not |
 | --- | --- | --- |
+| The stride of b02b658, new entries first | 85 s; 2 s | The backlog waits over a minute |
 | Hold rule, s = 2.2 | 11 s; 9 s | |
 | s = 2.2 | 9 s; 8 s | 3.7 deviations: AUC 0.533 ± 0.020 with repeated pauses, against 0.505 ± 0.012 |
 | **s = 2.12** | 9 s; 8 s | |
@@ -91,14 +92,23 @@ the stripes and the announcements all take K from the configuration. One more us
 | New entries after repeated outages | Wait for the backlog | Do not wait |
 | `test/countleak` | 350 s on three cores | About 100 s of one |
 
-One run of real processes, with the first kind of swap, had 400 members on three cores, and froze a group's majority for 60 s at 40 entries a second. The last entry of the pause was saved 70 s after the thaw,
-so **the target of 65 s is missed there**: no attempt was valid for 64 rounds, and the next two had a gap. Its busiest member posted 5.9 entries a second, above the declared 4.3, and needed 109 s.
+Real processes: `meridian bench --members 400 --rate 40 --member-rate 4.3`, with a group's majority frozen for 60 s, on shared EPYC cores. Times are from the thaw. The busiest
+member posts 5.9 entries a second at this roster, above the declared rate, so its column shows its allowance and not the rule.
+
+| Run | Further lost rounds | Last entry of the pause | Busiest member | New entries of the others, median | p99 of all |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| Three cores, swaps among all requests | 2 | 70 s | 109 s | 16 s | 71 s |
+| Four cores | 1 | 63 s | 100 s | 0.8 s | 89 s |
+| Three cores, saturated | 9 | 85 s | 119 s | 2.1 s | 94 s |
+
+A fourth run, on three cores, reached its timeout of 250 s without a report, and left no data. The last one above took 217 s. So **the target of 65 s holds only if no further
+round is lost**, and keeping new entries fast costs the middle of the outage a quarter more time.
 
 The busiest member has 4.3 entries a second and 8 writes, so its own arrivals decide its last seconds. The costs: an outage of over 36 minutes drains slower than
 before, and on a large roster the rest of a new list waits for about as long as the drain has lasted.
 
 The worst AUCs of four colluders are those of the replayed time, over 1,200 rounds: 0.519 ± 0.020, and 0.534 ± 0.025 at 200 entries a second, over 200 pairs. The second
-interval includes 0.55. The overflow rate is about 1 in 10,000 tables of a drain, not the 1 in 30,000 of four normal deviations: the tail is skewed, and the decoys' rate varies.
+interval includes 0.55. Both predate the separate time of lists; the shares of trials with an overflow, 3 and 4 of 120, were the same afterwards. The overflow rate is about 1 in 10,000 tables of a drain, not the 1 in 30,000 of four normal deviations: the tail is skewed, and the decoys' rate varies.
 
 ## Sizes
 
