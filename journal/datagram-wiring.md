@@ -45,7 +45,7 @@ At first each transport also had too few pairs for an analysis of its own, which
 | Scenario | Transport | Near p99 | Far p99 | Changes of worker |
 | --- | --- | --- | --- | --- |
 | `reference` | TCP | 2.49 | 3.07 | 103 |
-| | **Datagrams** | 1.84, 2.04 | 1.83, 1.93 | 0, 6 |
+| | **Datagrams** | 1.84, 2.04, 1.80 | 1.83, 1.93, 1.71 | 0, 6, 6 |
 | `far-compact`, alternating | TCP | 1.46, 1.59, 1.51 | 2.42, 2.25, 2.59 | 2, 4, 4 |
 | | Datagrams, with TCP's lead of 575 ms | 1.43 | 2.62 | 2 |
 | | **Datagrams, with a lead of about 100 ms** | 1.36, 1.41, 1.24 | 1.70, 1.66, 1.46 | 0, 0, 0 |
@@ -93,4 +93,5 @@ A member's own link of 12 Mbit/s takes four rounds to find. The rejected rules w
 - **A firewall that passes probes and polices the rest** leaves a member on slow datagrams. Blocking UDP altogether is the remedy.
 - **A member's uplink must carry its parts in half of the time,** because it sends only under the pause: about 7 Mbit/s at the world load.
 - **The simulator models only TCP** for far members, which is now the fallback. The stripes and the spare connection remain for it.
+- **The scenario `lan`, which uses no datagrams, misses its 1.5 s:** 1.53, 2.23 and 1.53 s. The second run had two stalls of a second. Its last member has a block after 0.59 s, of which the scaled link takes 0.38.
 - Not measured: a real network card, a real path, and IPv6.
