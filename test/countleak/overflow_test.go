@@ -14,16 +14,18 @@ var greedyColluders = coalition{name: "group+4 greedy", groupCount: 1, memberCou
 
 // countOverflowingTrials returns the trials, of two per seed, in which c sees an overflow, also in a round
 // that it voids. In one the busiest member is the suspect. The AUC exceeds 0.5 by at most half of their share.
-func (e experiment) countOverflowingTrials(c coalition, seedCount int) int {
-	var count atomic.Int64
+// blockCount is the number of overflowed blocks in all trials.
+func (e experiment) countOverflowingTrials(c coalition, seedCount int) (trialCount, blockCount int) {
+	var count, overflowCount atomic.Int64
 	parallel.ForEach(seedCount, func(index int) {
 		for _, t := range e.runTrial(*firstSeed+uint64(index), []variant{{c, e.load.busiestRate, false}, {c, e.load.busiestRate, true}}) {
 			if slices.ContainsFunc(t.observations, func(o observation) bool { return o.isOverflow }) {
 				count.Add(1)
+				overflowCount.Add(int64(t.alarm.overflowCount))
 			}
 		}
 	})
-	return int(count.Load())
+	return int(count.Load()), int(overflowCount.Load())
 }
 
 // Without an overflow, four colluders learn nothing. An AUC of 0.55 allows one in a tenth of the trials.
@@ -50,12 +52,12 @@ func TestTablesLeaveRoomForFourColluders(t *testing.T) {
 			test.seedCount = max(test.seedCount, *trialCount)
 			totalCount, trialCount := 0, 2*test.seedCount
 			for _, s := range test.strategies {
-				count := experiment{test.table, s, test.load}.countOverflowingTrials(greedyColluders, test.seedCount)
+				count, blockCount := experiment{test.table, s, test.load}.countOverflowingTrials(greedyColluders, test.seedCount)
 				if totalCount += count; count > 0 {
-					t.Logf("%s: %d of %d trials have an overflow", s.name, count, trialCount)
+					t.Logf("%s: %d of %d trials have an overflow, and %d blocks", s.name, count, trialCount, blockCount)
 				}
-				if 4*count >= trialCount {
-					t.Errorf("%s: expected an overflow in fewer than a quarter of the trials", s.name)
+				if 4*max(count, blockCount) >= trialCount {
+					t.Errorf("%s: expected fewer than 0.25 overflows a trial", s.name)
 				}
 			}
 			if 10*totalCount > trialCount*len(test.strategies) {
@@ -68,8 +70,9 @@ func TestTablesLeaveRoomForFourColluders(t *testing.T) {
 func TestFourColludersRarelyCauseAnOverflow(t *testing.T) {
 	runOnBothTables(t, func(t *testing.T, p *primitives) {
 		const seedCount = 16
-		if count := (experiment{p, cancelledTables, peakLoad}).countOverflowingTrials(greedyColluders, seedCount); 4*count >= 2*seedCount {
-			t.Errorf("%d of %d trials have an overflow, expected fewer than one in four", count, 2*seedCount)
+		count, blockCount := experiment{p, cancelledTables, peakLoad}.countOverflowingTrials(greedyColluders, seedCount)
+		if count = max(count, blockCount); 4*count >= 2*seedCount {
+			t.Errorf("%d overflows in %d trials, expected fewer than one in four", count, 2*seedCount)
 		}
 	})
 }
@@ -80,6 +83,7 @@ func TestEightColludersCauseOverflows(t *testing.T) {
 	c := greedyColluders
 	c.memberCount = 8
 	for _, e := range []experiment{{getPrimitives(fullRosterSize), pauseAndCut, peakLoad}, {getWorldPrimitives(), pauseAndCut, worldLoad}} {
-		testutil.RequireEqual(t, "trials with an overflow at the load "+e.load.name, e.countOverflowingTrials(c, 2), 4)
+		count, _ := e.countOverflowingTrials(c, 2)
+		testutil.RequireEqual(t, "trials with an overflow at the load "+e.load.name, count, 4)
 	}
 }

@@ -202,8 +202,9 @@ func TestTargets(t *testing.T) {
 		t.Run(s.String(), func(t *testing.T) {
 			runExperiments(t, s.primitives, strategies, []load{s.load}, func(t *testing.T, e experiment) {
 				for _, c := range e.measureCells(*trialCount, targetCoalitions, e.load.listTargetRates()) {
-					if t.Log(c); c.auc.value+c.auc.margin > maxAUCs[c.coalition] {
-						t.Errorf("%s at %.1f/s: expected a confidence interval below %.2f", c.name, c.targetRate, maxAUCs[c.coalition])
+					limit := maxAUCs[c.coalition]
+					if t.Log(c); c.auc.value+c.auc.margin > limit || c.coalition == oneGroup && c.tenOutageAUC.value > limit {
+						t.Errorf("%s at %.1f/s: expected a confidence interval below %.2f", c.name, c.targetRate, limit)
 					}
 				}
 			})

@@ -62,7 +62,8 @@ func TestSumThatDiffersFromItsCommitmentVoidsTheRound(t *testing.T) {
 	n := newNetwork(t, 1)
 	n.filter = func(p packet) bool {
 		if p.isStep(combine.StepSum) && p.sender.Group == 1 {
-			p.message.SessionStep.Message.Body[0] ^= 1
+			body := p.message.SessionStep.Message.Body // a salt, and then the cells
+			body[len(body)-1] ^= 1
 		}
 		return true
 	}
