@@ -154,5 +154,6 @@ and later pages can replace it. [docs/](../docs) describes the product. All revi
 - [Structure review](structure-review.md)
 - [Review of changed fault tests and of security fixes](test-review.md)
 - [Review of the tests changed for named rounds and runs](test-review-named-rounds-and-runs.md)
+- [Review of the tests changed for protocol 4](test-review-protocol-4.md)
 - [Every warning, caveat and option](caveats.md)
 - [Trial by a new user](trial.md)
