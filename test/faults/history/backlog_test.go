@@ -19,7 +19,7 @@ func TestOverheldAllowsNoDelayAfterRepeatedOutages(t *testing.T) {
 		genesis                   *ledger.Genesis
 	}{
 		"single entries": {4, 0, largeGenesis}, "delayed single entries": {4, 12, largeGenesis},
-		"batch": {modelBacklogSize, 0, modelGenesis}, "delayed batch": {modelBacklogSize, 12, modelGenesis},
+		"batch": {modelBacklogSize, 0, largeGenesis}, "delayed batch": {modelBacklogSize, 12, largeGenesis},
 	} {
 		report := releaseModel{
 			isPause: true, firstDelayedRound: returnRound, delayRounds: test.delayRounds,
@@ -81,5 +81,21 @@ func TestRepeatedOutagesConform(t *testing.T) {
 	}
 	if caseCount == 0 {
 		t.Errorf("no seed has a case of %s", RuleOverheld)
+	}
+}
+
+// After a pause of 20 rounds, the lists of a large roster have caught up within 200 rounds.
+func TestOverheldBoundsTheDelayOfAList(t *testing.T) {
+	for _, arrivalRound := range []int{10, modelOutageRound + 25, 300} {
+		for _, delayRounds := range []int{0, 12} {
+			model := releaseModel{missedCount: 20, isPause: true, delayRounds: delayRounds, lastRound: 400, lastSampleRound: 400}
+			if arrivalRound < modelOutageRound {
+				model.missedCount = 0
+			}
+			model.countArrivals = func(round int) int { return map[int]int{arrivalRound: modelBacklogSize}[round] }
+			if count := model.checkHistory(largeGenesis).ViolationCounts[RuleOverheld]; (count > 0) != (delayRounds > 0) {
+				t.Errorf("a list of round %d has %d violations of %s with delayRounds = %d", arrivalRound, count, RuleOverheld, delayRounds)
+			}
+		}
 	}
 }

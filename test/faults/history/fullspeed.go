@@ -123,20 +123,63 @@ func (t *timeline) listBatchLimits() []int {
 	return limits
 }
 
-// findListDelay returns the first round in which lists may have started slower than single entries, or math.MaxInt.
-func (t *timeline) findListDelay(batchLimits []int) int {
+// listCatchUpRounds returns, for each step, the round from which the lists submitted by then have certainly started.
+// It is 0 unless lists may have started slower than single entries since they last had no backlog.
+func (t *timeline) listCatchUpRounds(batchLimits []int) []int {
+	rounds, backlog, firstIndex, isSlower := make([]int, len(t.steps)), 0.0, 0, false
+	endEpisode := func(endIndex, round int) {
+		for ; firstIndex < endIndex; firstIndex++ {
+			if isSlower {
+				rounds[firstIndex] = round
+			}
+		}
+		backlog, isSlower = 0, false
+	}
 	for index, throttledCount := range t.listThrottledCounts() {
-		s := t.steps[index]
+		s, previous := t.steps[index], t.steps[max(0, index-1)]
 		m, writeCount := t.getMargin(s), float64(t.getConfiguration(s.height).Parameters.WriteCount)
 		span := float64(min(batchLimits[index], m.CountListWrites(1))) / writeCount
 		if throttledCount > 0 {
 			span /= writeCount
 		}
-		if (span+1)/2 < max(m.Speedup, m.PacedSpeedup) {
-			return s.round
+		span = min(span, (span+1)/2)
+		if backlog += float64(s.round - previous.round); t.findPossibleRestart(previous.round, s.round) > 0 {
+			backlog = float64(s.round - t.steps[firstIndex].round + sendDelay)
+		}
+		if !s.isCertainlyGood() || s.round > previous.round+1 {
+			backlog += sendDelay * max(0, min(span, m.Speedup)-1) // A member learns of a loss late.
+		}
+		if s.isCertainlyGood() {
+			backlog -= min(span, m.Speedup)
+		}
+		if backlog <= 0 {
+			endEpisode(index, s.round+maxAdmissionDelay)
+			firstIndex++
+		} else {
+			isSlower = isSlower || span < max(m.Speedup, m.PacedSpeedup)
 		}
 	}
-	return math.MaxInt
+	endEpisode(len(t.steps), math.MaxInt)
+	return append(rounds, 0)
+}
+
+// findListHeads returns the requests that are certainly in the head of a list. The lists of one round share it.
+func (t *timeline) findListHeads() map[*request]bool {
+	isHead, entryCount, lastRound := map[*request]bool{}, 0, 0
+	for _, r := range t.ownRequests {
+		if r.batch == 0 {
+			continue
+		}
+		if t.getRound(r.StartTime)-sendDelay > lastRound {
+			entryCount = 0
+		}
+		// A record can compress far better than its estimate, so only public entries have a certain size.
+		if entryCount++; len(r.Request.Recipients) > 0 {
+			entryCount += listHeadCount
+		}
+		isHead[r], lastRound = entryCount <= listHeadCount, max(lastRound, t.getQueuedRound(r))
+	}
+	return isHead
 }
 
 // readyCount counts the entries of single submissions and of batches.
@@ -146,7 +189,7 @@ type readyCount struct{ singleCount, batchCount int }
 // that neither the release rule nor another request of their queues can have blocked.
 func (t *timeline) countReadyEntries(backlogSteps []backlogStep, batchLimits []int) []readyCount {
 	readyCounts, exchangeRounds := make([]readyCount, len(t.steps)), t.computeExchangeRounds(backlogSteps)
-	firstRounds, savedCounts, listDelayRound := map[int64]int{}, map[int64]int{}, t.findListDelay(batchLimits)
+	savedCounts, startRounds, catchUpRounds, isListHead := map[int64]int{}, map[int64]int{}, t.listCatchUpRounds(batchLimits), t.findListHeads()
 	// These describe the latest saved request of each queue.
 	tailRounds, tailReleaseRounds := map[queueID]int{}, map[queueID]int{}
 	saved := slices.DeleteFunc(slices.Clone(t.ownRequests), func(r *request) bool { return !r.isSaved })
@@ -159,15 +202,15 @@ func (t *timeline) countReadyEntries(backlogSteps []backlogStep, batchLimits []i
 		if !isSingle || r.batch != 0 {
 			releaseRound = max(releaseRound, computeReleaseRound(backlogSteps, t.getRound(r.StartTime), t.getQueuedRound(r), savedRound))
 		}
-		if r.batch != 0 && int(t.blocks[r.first.height].Round) >= listDelayRound {
-			// Only the entries after the head of a list show that it has started. A new process holds it again.
-			if t.findPossibleRestart(max(firstRounds[r.batch], t.getRound(r.StartTime))+1, savedRound) > 0 {
-				savedCounts[r.batch] = 0
+		// The head of a list is released like single entries, and only a later entry shows that the rest has
+		// started. A new process holds the rest again.
+		if savedCounts[r.batch]++; r.batch != 0 && !isListHead[r] {
+			if savedCounts[r.batch] <= listHeadCount+1 || t.findPossibleRestart(startRounds[r.batch]+1, savedRound) > 0 {
+				startRounds[r.batch] = savedRound
 			}
-			if savedCounts[r.batch]++; savedCounts[r.batch] <= listHeadCount+1 {
-				firstRounds[r.batch] = savedRound
-			}
-			releaseRound = max(releaseRound, firstRounds[r.batch])
+			first := t.findStepAfter(t.getRound(r.StartTime) - 1)
+			catchUpRound := slices.Max(catchUpRounds[first : max(first, t.findStepAfter(min(t.getQueuedRound(r), savedRound)+sendDelay))+1])
+			releaseRound = max(releaseRound, min(startRounds[r.batch], catchUpRound))
 		}
 		for _, queue := range queues {
 			if queue.recipient == "" { // The recipients restore the order of the other queues.

@@ -75,7 +75,7 @@ type modelEntry struct {
 	client.Entry
 	// position is ownPosition until the member exchanges it.
 	position, ownPosition release.Position
-	isBatch               bool
+	isBatch, isListHead   bool
 	// delayRounds is the remaining part of releaseModel.delayRounds.
 	round, delayRounds int
 }
@@ -109,7 +109,7 @@ func (m releaseModel) takeEntries(rule *release.Rule, queue []modelEntry, rounds
 		batchLimit = 1
 	}
 	for index, entry := range queue {
-		isReleased := entry.isBatch && rule.IsListReleased(entry.position) || !entry.isBatch && rule.IsReleased(entry.position)
+		isReleased := entry.isBatch && rule.IsListReleased(entry.position) || (!entry.isBatch || entry.isListHead) && rule.IsReleased(entry.position)
 		if len(sent) == ledger.DefaultWriteCount || entry.isBatch && batchLimit == 0 || index >= extraCount && index != extraIndex && !isReleased {
 			waiting = append(waiting, entry)
 			continue
@@ -206,7 +206,7 @@ func (m releaseModel) generateHistory(genesis *ledger.Genesis) *checker {
 			arrivalRound = min(arrivalRound, modelOutageRound+m.missedCount/2+1)
 		}
 		position := release.NewPosition(uint64(arrivalRound), random.Uint64())
-		for range arrivalCount {
+		for index := range arrivalCount {
 			key := fmt.Sprint(len(events))
 			orderingKey, isBatch := key, arrivalCount == modelBacklogSize
 			if m.hasOneOrderingKey {
@@ -215,7 +215,7 @@ func (m releaseModel) generateHistory(genesis *ledger.Genesis) *checker {
 			if !isBatch {
 				position = release.NewPosition(uint64(arrivalRound), random.Uint64())
 			}
-			entry := modelEntry{client.Entry{ID: HashBody([]byte(key)), Payload: []byte(key)}, position, position, isBatch, arrivalRound, m.delayRounds}
+			entry := modelEntry{client.Entry{ID: HashBody([]byte(key)), Payload: []byte(key)}, position, position, isBatch, index < listHeadCount, arrivalRound, m.delayRounds}
 			queue = append(queue, entry)
 			addEvent(Event{Kind: KindRequest, Key: key, Request: &Request{OrderingKey: orderingKey, BodyHash: entry.ID}})
 			addEvent(Event{Kind: KindResponse, Key: key, Stream: int64(round * (arrivalCount / modelBacklogSize)), Status: &client.EntryStatus{ID: entry.ID, EntryIDs: []ledger.Hash{entry.ID}, State: client.StateQueued}})
