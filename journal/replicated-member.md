@@ -45,18 +45,24 @@ between busy and idle periods. Peers now take turns.
 
 All processes on one host, with 1-second rounds: `BenchmarkFailover` and `BenchmarkAcknowledgement` of `test/machines`.
 
-| Fault of the leader, three times each | Until another machine accepts a post | Until its recipient has it |
+| Nine faults of the leader in two minutes | Until another machine accepts a post | Until its recipient has it |
 | --- | --- | --- |
-| Kill, freeze | 3.0 to 3.3 s | 4.0 to 5.0 s |
-| Partition | 3.0 to 3.3 s | 5.0 to 6.0 s |
+| Three kills and three freezes | 3.1 to 3.3 s | 3.9 to 5.0 s |
+| Two partitions | 3.1, 3.2 s | 5.1, 6.0 s; once 7.0 s in another run |
+| The third, beyond the limit of preemptions | 17.2 s | 20.9 s |
 
 | One run, 200 posts each | One machine | Leader | Follower |
 | --- | --- | --- | --- |
-| Median and 99th percentile, ms | 4.9, 62 | 14.9, 72 | 27.0, 102 |
-| The same on a private link | 4.1, 50 | 9.0, 75 | 13.6, 73 |
-| A batch of 1,000 events, s | 0.49 | 1.80 | 2.38 |
-| The same on a private link | 0.40 | 0.62 | 0.64 |
-| Cores | 0.03 | 0.18 | 0.17 |
+| Median and 99th percentile, ms | 5.0, 62 | 14.6, 74 | 28.8, 127 |
+| The same on a private link | 4.9, 57 | 10.0, 61 | 15.9, 74 |
+| A batch of 1,000 events, s | 0.47 | 1.89 | 2.61 |
+| The same on a private link | 0.41 | 0.56 | 0.46 |
+| Cores | 0.03 | 0.20 | 0.19 |
+
+The leader acknowledged a document of 16.7 MB after 85 s. In 1,000 pairs of busy and idle periods, the link's four features had AUCs of 0.498 to 0.502.
+A planted delay of 0.4 ms gave 0.559, and was detected in 120 pairs. One of 0.2 ms, to one peer only, gave 0.515, which the test's bound of 0.52 tolerates.
+
+Not tested: separate hosts, and a real power loss. When a whole ledger starts, a follower can log `duplicate_key` for a second.
 
 ## Tests
 
