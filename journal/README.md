@@ -19,6 +19,7 @@ and later pages can replace it. [docs/](../docs) describes the product. All revi
 - [An alarm about a flooded table at every operator](flood-alarm.md)
 - [The pacing state across restarts](pacing-state.md)
 - [Named rounds: slowing down instead of failing](named-rounds.md)
+- [A window of rounds instead of a gap controller](round-window.md)
 
 ## Round protocol 4
 
@@ -53,6 +54,7 @@ and later pages can replace it. [docs/](../docs) describes the product. All revi
 - [Members as witnesses](witnesses.md)
 - [Failover of a member's worker](failover.md)
 - [One slow server: ejection by comparison](slow-servers.md)
+- [Ejections and demotions on real machines](false-ejections.md)
 - [A member's choice of worker, and its spare connection](worker-choice.md)
 - [The start-up barrier without a clock](restart-barrier.md)
 - [Catching up with padded blocks](catch-up.md)

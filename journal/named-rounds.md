@@ -3,6 +3,7 @@
 Every round costs the same, so servers with 60% of the needed capacity must run fewer rounds. Earlier releases used a stride of 1 or 2, votes on delayed
 members, and members that skipped rounds by themselves. Their windows counted time: once blocks were 4 s late, no attempt was valid, and the ledger
 certified empty blocks. [Reproducing overload](overload-simulation.md) has those figures, and [the protocol](../docs/protocol.md) the present rules.
+A [window of rounds](round-window.md) has since replaced the controller that this entry describes.
 
 ## Decisions
 

@@ -14,6 +14,7 @@ import (
 // overloadTargets have one finite limit each.
 var overloadTargets = map[string]loadScenario{
 	"block_gap":      {3, 12, false, slowLinks, 30 * time.Second, RecoveryCost{never, 8 * time.Second, unlimitedCount, unlimitedCount, unlimitedCount}},
+	"starved_blocks": {3, 12, false, processorStall, time.Minute, RecoveryCost{never, 20 * time.Second, unlimitedCount, unlimitedCount, unlimitedCount}},
 	"worker_changes": {3, 12, false, processorStall, time.Minute, RecoveryCost{never, never, unlimitedCount, recoveryLimits.WorkerChanges, unlimitedCount}},
 }
 
@@ -49,6 +50,12 @@ func TestStarvedProcessorsCauseFewWorkerChanges(t *testing.T) {
 func TestKnownIssueOverloadExceedsRecoveryTargets(t *testing.T) {
 	testutil.SkipIfShort(t)
 	output, err := runOverloadTarget(t, "block_gap")
+	expectExcessCost(t, output, err)
+}
+
+func TestKnownIssueStarvedSmallLedgerHasFewBlocks(t *testing.T) {
+	testutil.SkipIfShort(t)
+	output, err := runOverloadTarget(t, "starved_blocks")
 	expectExcessCost(t, output, err)
 }
 

@@ -27,14 +27,15 @@ const (
 	maxExtraLatency = time.Second
 	// voidRoundLatency is what a void round costs a far member, which has sent the next one before it knows.
 	voidRoundLatency = 2 * time.Second
-	// maxVoidCount allows the three aggregators to be replaced in different rounds.
-	maxVoidCount = ledger.GroupCount
 	// maxOnsetLatency bounds the cases that miss that target.
 	maxOnsetLatency = 4500 * time.Millisecond
 )
 
 // stoppingFaults void the round in progress if they hit an aggregator, to whose key members have encrypted.
 var stoppingFaults = []string{"disk", "outbound partition", "inbound partition", "repeated cuts"}
+
+// stoppedAggregatorCounts bounds the void rounds that those faults explain, by key of replicaSelections.
+var stoppedAggregatorCounts = map[string]int{"one aggregator": 1, "aggregators": ledger.GroupCount}
 
 // slowFault makes one server slow until endTime. An alarm of kind alarm must name that server.
 type slowFault struct {
@@ -318,11 +319,11 @@ func TestSlowServers(t *testing.T) {
 				t.Parallel()
 				runMeasurement(t, func(s *simulation) serviceCost { return s.measureSlowServers(fault, selectReplicas) }, func(cost serviceCost) error {
 					healthy, extraLatency := getHealthyCost(), maxExtraLatency
-					if slices.Contains(stoppingFaults, faultName) && selectionName != "other replicas" {
-						extraLatency += time.Duration(min(cost.voidCount, maxVoidCount)) * voidRoundLatency
+					if slices.Contains(stoppingFaults, faultName) && (faultName != "disk" || selectionName != "aggregators") {
+						extraLatency += time.Duration(min(cost.voidCount, stoppedAggregatorCounts[selectionName])) * voidRoundLatency
 					}
 					switch {
-					case slices.Max(cost.aggregatorChanges[:]) > 1 || cost.p99 > healthy.p99+max(extraLatency, maxOnsetLatency):
+					case slices.Max(cost.aggregatorChanges[:]) > 1 || cost.p99 > healthy.p99+maxOnsetLatency:
 						return fmt.Errorf("the cost exceeds one change of aggregator and %v: %v", maxOnsetLatency, cost)
 					case cost.p99 > healthy.p99+extraLatency:
 						return fmt.Errorf("the p99 is %v, expected at most %v", cost.p99, healthy.p99+extraLatency)
@@ -384,8 +385,11 @@ const longBursts = "^TestNoisyHosts$/_100ms$"
 // missedTargets are the cases of TestSlowServers that can lose whole rounds before the ejection.
 const missedTargets = "^TestSlowServers$/^(link|egress)$|^TestSlowServers$/./^other_replicas$|^TestSlowServers$/^processors$/^aggregators$"
 
+// slowDisks is the case of TestSlowServers in which the aggregators are replaced in different rounds.
+const slowDisks = "^TestSlowServers$/^disk$/^aggregators$"
+
 func TestSlowServersAndNoisyHostsMeetTheirTargets(t *testing.T) {
-	_, err := runSlowServerTests(t, "-test.run=^(TestSlowServers|TestNoisyHosts)$", "-test.skip="+missedTargets+"|"+longBursts)
+	_, err := runSlowServerTests(t, "-test.run=^(TestSlowServers|TestNoisyHosts)$", "-test.skip="+missedTargets+"|"+slowDisks+"|"+longBursts)
 	testutil.RequireSuccess(t, err)
 }
 
@@ -402,6 +406,10 @@ func expectViolations(t *testing.T, pattern, prefix string) {
 // These cases must still have the right alarms and one change of aggregator, and stay within maxOnsetLatency.
 func TestKnownIssueSlowServersCostRoundsBeforeTheirEjection(t *testing.T) {
 	expectViolations(t, missedTargets, "the p99 ")
+}
+
+func TestKnownIssueSlowServersWithSlowDisksVoidSeveralRounds(t *testing.T) {
+	expectViolations(t, slowDisks, "the (p99|cost exceeds) ")
 }
 
 func TestKnownIssueLongStallsOfAllHostsMoveMembers(t *testing.T) {
