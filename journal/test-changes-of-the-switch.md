@@ -47,5 +47,6 @@ This lists every test that [the switch](protocol-4-switch.md) or its repair chan
 | `TestReportFromOldHeartbeatsAnswersNoLaterRead` | Five cuts, each in its own cluster | Only the first of four reached a stand-alone worker |
 | Three planted bugs: retired keys prove a fork, renumbered rounds, a round used twice | Each has a scenario instead of random seeds. The first must violate convergence instead of resumption | They needed hundreds of seeds, and the first was "found" by a resumption after 5.56 s |
 | The planted slow scan of a member | A scenario instead of 557 seeds. It must violate convergence instead of repair | The writer waits for the damaged block, so that check comes first |
+| Two planted bugs: a vote below a witness, restored replicas that wait | Existing scenarios instead of 200 and 132 seeds. The first must violate agreement instead of the single vote | The job took 1,179 s of CI's 1,200 |
 | The simulator's tables | 8, 8 or 24 cells instead of 8, 8 or 16 | That covers folded indices |
 | Tests of invalid and earlier cell counts | 136 is valid, and 132 is not | [Jamming](jamming.md#the-cell-count-after-joint-decoys) |

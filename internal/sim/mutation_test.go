@@ -56,11 +56,11 @@ var otherMutations = []mutation{
 	newMutation("member sends no proof", PropertyAgreement, testutil.ReplaceSource(
 		"internal/protocol/witness/monitor.go", "peerHeight >= view.tip.Height", "true",
 	)).withScenario("TestSingleWitnessProtectsItsBlocks"),
-	newMutation("replica votes below a witness", PropertySingleVote, testutil.ReplaceSource(
+	newMutation("replica votes below a witness", PropertyAgreement, testutil.ReplaceSource(
 		"internal/server/replica/replica.go", " && !r.isSuspended", "",
 	), testutil.ReplaceSource(
 		"internal/server/replica/proposal.go", "candidate.WitnessedHeight > tip.Height", "false",
-	)),
+	)).withScenario("TestSingleWitnessProtectsItsBlocks"),
 	newMutation("aggregator endorses a change at once", PropertyAgreement, testutil.ReplaceSource(
 		"internal/server/change.go", "delay := ", "delay := 0 * ",
 	)).withScenario("TestChangeWithoutATableWaitsForWitnesses"),
@@ -78,7 +78,7 @@ var otherMutations = []mutation{
 	)),
 	newMutation("restored replicas wait for an initialized one", PropertyRestoration, testutil.ReplaceSource(
 		"internal/protocol/consensus/recovery.go", "o.Height > 1 &&", "false &&",
-	)),
+	)).withScenario("TestRestoredBackupsContinueTheChainAcrossAChange"),
 	newMutation("retired keys prove a fork", PropertyProgress, testutil.ReplaceSource(
 		"internal/protocol/witness/monitor.go", "if previous.tip", "if false && previous.tip",
 	)).withScenario("TestForkUnderARetiredKeyEndsWithTheChange"),
