@@ -124,3 +124,7 @@ The limits are lower than above, because the benchmark now computes the p99 of t
 - Those 3% of the members also kept workers waiting until the deadline. That cost every other member 300 ms in nearly every round.
 - A sealed record now reaches its recipient 0.1 s after it is saved, instead of 0.8 s: a long poll no longer waits for the proof that its page is the last.
 - The slow aggregator was ejected after 5.8 s, and the other two groups changed their aggregators too. No block came for 6.4 s.
+
+## The fourth question again
+
+Workers no longer wait for members that missed the previous deadline, and an overdue block ends the tolerance for a busy link. The same machines and runs show whether that works.
