@@ -128,3 +128,34 @@ The limits are lower than above, because the benchmark now computes the p99 of t
 ## The fourth question again
 
 Workers no longer wait for members that missed the previous deadline, and an overdue block ends the tolerance for a busy link. The same machines and runs show whether that works.
+
+Commit 494b5e9b, four runs of 60 s on the same machines, all with AVX-512. In each, some members' machine lost 2.9 to 4.0 of its 8 cores to its host, and some server 0.5 to 1.3 of 4.
+Every entry was saved, once and in order.
+
+| | No fault | No fault again | All three aggregators killed at 20 s | One aggregator's link at 300 Mbit/s for 30 s |
+| --- | --- | --- | --- | --- |
+| p50; p99, s | 1.28; **2.06** | 1.55; **5.44** | 1.72; 5.03 | 1.65; 5.93 |
+| p99 near; far; the busiest author | 1.88; 2.19; 2.03 | 5.74; 2.50; 7.36 | 4.98; 5.09; 4.32 | 5.94; 5.86; 5.77 |
+| 90% have collected; combined; certified, ms | 74; 137; 184 | 184; 324; 370 | 221; 471; 534 | 307; 472; 528 |
+| Void rounds; changes of worker | 0; 280 | 0; 2,829 | 1; 4,525 | 2; 3,646 |
+
+The first run is within 1.26 times its limit, which is 1.52 s near and 1.74 s far:
+
+| Phase, ms | Half | 90% | Last | Computing, sending, stolen, waiting, % | Why the last was last |
+| --- | ---: | ---: | ---: | --- | --- |
+| Collect | 72 | 74 | 76 | 13, 20, 4, 63 | It waited for a core |
+| Audit | 94 | 99 | 99 | 6, 11, 3, 80 | One aggregator, whose host took 0.5 cores |
+| Select and combine | 132 | 137 | 137 | 10, 14, 4, 72 | The same |
+| Order, decrypt, certify | 179 | 184 | 190 | 16 to 30, 16 to 27, 4, 40 to 63 | It started late |
+| Deliver | 554 | 774 | 1,116 | 13, 29, 6, 52; the links carry 979 Mbit/s | One machine's stolen time, in 54 of 60 rounds |
+
+A far machine lost half of its cores in that run too, and no longer delayed the other members' rounds.
+
+## What stands in the way
+
+1. **The links.** Three quarters of a healthy round is the fan-out at the link rate. With one server of a group lost, the others are 90% full, rounds overlap, and every server message queues.
+   That is why both faults raise the median too.
+2. **The busiest author's missed rounds.** In the second run its machine lost 2.9 cores, and it made 56 of the slowest 71 entries. It posts 4.3 records a second and has 8 writes, so a backlog of three rounds takes four more to drain.
+   Without that author the p99 was 3.5 s.
+3. **Ejections without a fault.** The second run had three: two while the members started, and one during the load. A capped server was also readmitted once while it was still capped.
+4. The world load has not run since its three faults were addressed.
