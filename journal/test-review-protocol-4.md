@@ -5,7 +5,7 @@ A language model that wrote none of these changes checked them. This is not a hu
 A fault test's limits, timing, workload or seed may not be loosened to land a change, and a test of a deleted mechanism needs a successor that is as strict. Since 65e3b48,
 [protocol 4](protocol-4-switch.md), the [release rule](fifo-release.md), a window of rounds, [datagrams](datagram-wiring.md) and the [replicated member](replicated-member.md) have replaced much that had tests.
 
-**Method.** The review read the changed lines of existing tests, checkers, planted bugs, model cases and CI jobs from 65e3b48 to 98a1b6b, and compared the lists of test functions and expected failures.
+**Method.** The review read the changed lines of existing tests, checkers, planted bugs, model cases and CI jobs from 65e3b48 to db8e506, and compared the lists of test functions and expected failures.
 Of the deleted packages `padding` and `table`, and of the transport experiment, it compared only the names of the tests. It read a new test only where that succeeds an old one, and ran no suite.
 "Measured" means that the review ran that one test.
 
@@ -24,7 +24,7 @@ Of the deleted packages `padding` and `table`, and of the transport experiment, 
 | `TestServiceUnderAGap` | New entries wait at most 6 s | 8 s. The old limit is an expected failure | [A trade-off](#service-under-a-gap) |
 | `TestRoundSurvivesAFailoverBeforeItsAudit` | The round has a block | Only if the failover precedes the submissions. A crash may void two rounds | By design: one key opens one table |
 | `TestOverflowingTableStaysInItsWorkers` | No table leaves a worker | None leaves its group | By design: it saves a message delay |
-| History checker, lists | A new list starts at once | After the first outage or reduced allowance that can delay lists, every later one may start at any time, also its first 8 entries. The model's case moved to a small roster | The wait is by design: waiting lists filled tables. An exemption without an end is not |
+| History checker, lists | A new list starts at once | It may wait until the lists have caught up after an outage, except for its first 8 public entries | By design: waiting lists filled tables |
 | The bound of a drain | An hour after any outage | None: a day's outage drains in a day | By design: the bound let one group cause overflows |
 | The writer's limits on a burst | 3 entries after withheld blocks; record 30 is still held after 10 rounds | 5; record 38 after 9 | They follow the faster drain. The tests with four colluders bound its effect |
 | A second node that is not joined | Lists wait for its public entries, or report them as missing | Neither. Six passing tests are gone. For joined machines, `test/machines` requires equal outboxes | By design, and in the changelog |
@@ -36,12 +36,15 @@ Of the deleted packages `padding` and `table`, and of the transport experiment, 
 
 | Test | Before | Now |
 | --- | --- | --- |
-| `TestSlowServers`: an aggregator with a slow disk, a partition or repeated cuts | The p99 rises by at most 1 s | Eight cases pass with 2 s more for each of up to three void rounds. According to their author they rise by 1.4 to 2.8 s, since a failed aggregator now voids a round |
-| The same, with slow disks at all three aggregators | At most 4.5 s, even in a known issue | 6.8 s passes. **The review does not accept that limit:** it follows the number of void rounds, which the test should bound |
+| `TestSlowServers`: an aggregator with a slow disk, a partition or repeated cuts | The p99 rises by at most 1 s | Seven cases pass with 2 s more for each void round, one per aggregator, and 4.5 s at most. According to their author they rise by 1.4 to 2.8 s, since a failed aggregator now voids a round |
+| The same, with slow disks at all three aggregators | At most 4.5 s, even in a known issue | 6.8 s, as an expected failure without an upper limit |
 | The same, with slow processors at all three aggregators | At most 1 s | 1.3 s, as an expected failure |
 | CI's operations suite | Five clusters on five cores | Four on six, with the same assertions |
 | `stall moves no members` | 4 s between blocks | 5 s, against 10 s at b02b658. The simulator now charges more for late parts |
 | The benchmark | Its load starts once all members can write | It waits up to 20 rounds for the ledger to settle, so a p99 from before afc506f includes a start that later ones lack |
+
+An expected failure also hides a regression. The known issue of far members under a shortage of processors went from a p99 of 10.4 and 12.4 s to 14 and 17 s, and no test's result changed.
+A starved ledger of 12 members without a block for 45 s is a new one.
 
 ## Service under a gap
 
@@ -77,6 +80,8 @@ It is acceptable as long as the old limit stays an expected failure and a known 
   Before the last changes to lists, one strategy with arriving lists did not: it overflowed 6 blocks in 2 of 16 trials.
 - The short wire test had 24 pairs for each transport, too few for their classifiers, which were skipped silently. Its author restored 48 each, and the check of the downloads.
 - New entries had come to wait for their member's whole backlog. `TestBacklogIsHeldAndNewEntriesAreNot` is back, with 4 rounds instead of 8. Its backlog is now in the middle of a longer outage.
+- The history checker exempted every list after the first outage. The exemption now ends, and `TestOverheldBoundsTheDelayOfAList` tests that.
+- `TestSlowServers` passed 6.8 s, because its limit grew with the measured void rounds. The cap of 4.5 s is back.
 - `TestTargets` had lost its limit for ten outages. The review did not run that long test.
 - `TestSumThatDiffersFromItsCommitmentVoidsTheRound` had come to flip a bit of the salt. It flips one of the table again.
 
@@ -89,7 +94,7 @@ It is acceptable as long as the old limit stays an expected failure and a known 
 | The simulator's checker of sums | Stricter: it counts the decoys of each sum, and allows a key one table |
 | Its load scenarios | The same table, links and limits. A submission has half the size, so links are less full. Processors are as full as before |
 | Its random tables | 8 or 24 cells instead of 8 to 10. Two thirds of the seeds have the smallest |
-| Four planted bugs with scenarios instead of seeds | As strict: the same edits, and a named property must fail. They no longer show that random seeds would find those bugs |
+| Six planted bugs with scenarios instead of seeds | As strict: the same edits, and a named property must fail, which for three of them is another one. They no longer show that random seeds would find those bugs |
 | The planted early sum | Cruder: it omits both commitments instead of one. `TestSumWaitsForBothCommitments` covers one |
 | The gap controller's tests | Removed. `TestRoundsStartAtTheRateAtWhichTheyEnd` requires the full rate after 6 rounds, where they allowed 12 |
 | The hold rule's tests | Removed. The release rule's are exact. Three expected failures about starvation and repeated outages went with their causes |
