@@ -28,7 +28,7 @@ A third of the members can cause none of these signs. One group can delay every 
 
 ## Results
 
-**With 2,500 members the window is no better than the controller.** `test/overload/run` at 60%, alternating on a quiet machine with 32 EPYC threads; both builds have the [FIFO rule](fifo-release.md):
+**With 2,500 members a first comparison showed no gain.** `test/overload/run` at 60%, alternating on a quiet machine with 32 EPYC threads; both builds have the [FIFO rule](fifo-release.md):
 
 | Build | Cores | p99, s | Void rounds | Changes of worker | Largest process, members |
 | --- | --- | --- | --- | --- | --- |
@@ -36,7 +36,15 @@ A third of the members can cause none of these signs. One group can delay every 
 | Window, 49 commits later | 8, 7, 7 | 10.5, 15.3, 24.1 | 0, 1, 0 | 936, 4,248, 1,984 | 584, 594, 583 |
 
 The script rounds to whole cores and each run draws its own processes, and both went against the window, so the runs do not rank the two. The earlier 35 s was therefore mostly hold debt.
-The later build also took about 13 rounds longer until the fault began, which is not explained. 85% was not measured.
+
+A second comparison fixed 8 cores, about 70% of the need, and gave both builds the seeds 71 to 73, with a load of 48 s. The builds also differ in other changes.
+
+| Build | p99, s | Changes of worker | Start-up, s |
+| --- | --- | --- | --- |
+| Controller, 18e7bf7d | 8.8, 6.8, 6.0 | 4,148, 417, 3,292 | 7.7, 10.7, 7.4 |
+| Window, 0813e9c2 | 6.9, 5.2, 4.7 | 932, 14, 155 | 19.1, 25.5, 10.3 |
+
+The slower start is not explained: the burst of handshakes may count as an overload. 85% and 30% were not measured.
 
 **A starved small ledger does better, and is still slow.** Each ledger had 12 members and rounds of 250 ms, and needs 1.5 cores, a sixth of them for the benchmark's sampling. One run each, side by side, against ae53890 with the controller and the hold rule:
 
