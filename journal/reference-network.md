@@ -151,6 +151,10 @@ The first run is within 1.26 times its limit, which is 1.52 s near and 1.74 s fa
 
 A far machine lost half of its cores in that run too, and no longer delayed the other members' rounds.
 
+## The third question again
+
+Members now close their gaps, idle replicas sum the tables, and a late list demotes nobody. Only the full size shows what that gains. This time a members' machine has 80 processes instead of 100, so that fewer of them saturate.
+
 ## What stands in the way
 
 1. **The links.** Three quarters of a healthy round is the fan-out at the link rate. With one server of a group lost, the others are 90% full, rounds overlap, and every server message queues.
