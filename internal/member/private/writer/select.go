@@ -75,9 +75,11 @@ func (p *planner) selectEntries(writeCount int) ([]entry, error) {
 	if sharedCount > 0 {
 		_, sharedCount = p.rule.DivideWrites(writeCount, singleCount, writeCount)
 	}
-	selectPriority(priorityBatch, sharedCount-tombstoneCount)
+	// The limit also covers documents, since one member can be the recipient of both.
+	streamCount := limitStreamWrites(p.view.Tip.Configuration.Parameters.WriteCount)
+	selectPriority(priorityBatch, min(sharedCount-tombstoneCount, streamCount))
 	shared := slices.Concat(p.selected[priorityTombstone], p.selected[priorityBatch])
 	_, listCount := p.rule.DivideWrites(writeCount, singleCount, writeCount)
-	transferred, transferErr := p.selectTransfers(min(listCount, writeCount-singleCount) - len(shared))
+	transferred, transferErr := p.selectTransfers(min(min(listCount, writeCount-singleCount)-len(shared), streamCount-len(p.selected[priorityBatch])))
 	return slices.Concat(p.selected[prioritySingle], shared[:min(len(shared), sharedCount)], transferred), cmp.Or(err, transferErr)
 }

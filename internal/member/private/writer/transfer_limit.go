@@ -17,6 +17,10 @@ const (
 	maxTransferHalvingCount = 5
 )
 
+// limitStreamWrites returns how many of a member's writeCount writes its lists and documents may use. A recipient
+// counts their entries in each block, so it sees the author's other writes only beyond the remainder.
+func limitStreamWrites(writeCount int) int { return writeCount - writeCount/8 }
+
 // transferLimit bounds the writes of documents by the public headers alone. Admission recovers from an overflow in 34
 // rounds, so documents that took all that it allows would overflow the table that often, and throttle every member.
 // journal/documents.md has the measurements.
@@ -37,13 +41,12 @@ func (l *transferLimit) observeHeader(header *ledger.Header) {
 	}
 }
 
-// getWriteCount returns how many of a member's writeCount writes its short or its long transfers may use. A
-// recipient counts the entries of each block, so it sees the author's other writes only beyond the remainder.
+// getWriteCount returns how many of a member's writeCount writes its short or its long transfers may use.
 func (l *transferLimit) getWriteCount(writeCount int, isLong bool) int {
 	if isLong {
 		return max((writeCount+1)/2>>l.halvingCount, 1)
 	}
-	return max(min(writeCount-writeCount/8, writeCount>>l.halvingCount), 1)
+	return max(min(limitStreamWrites(writeCount), writeCount>>l.halvingCount), 1)
 }
 
 // singleLoad is a moving average of the writes of single submissions in a round. Only estimates use it.
