@@ -10,12 +10,12 @@ Three findings have a deterministic in-process test. No process test, simulator 
 
 ## Findings
 
-All four are [known issues](../docs/known-issues.md).
+The first is fixed, and the others are [known issues](../docs/known-issues.md).
 
 **1. One lost disk lets a succession replace a saved block.** `certify` refuses a replica without a consensus state. But start-up recovery writes a state, with `HasLostDisk` and without the signed block, and that replica
 then certifies. With the group's third replica, which never signed the block, it is a majority. The other group takes that as proof that the block has no certificate, and gives it up, although its own disks are intact.
 Recovery needs replies of the lost group, so that group must have answered while its shares and signatures did not arrive. One dishonest group can arrange that. The model has no disks, so it could not show this.
-The fix is to refuse a replica whose state has `HasLostDisk` at that height.
+`certify` now refuses a replica whose state has `HasLostDisk` at that height.
 
 **2. A replaced round can name the author of a public entry.** Elsewhere a decrypted round is always saved, so no server sees an entry twice. A succession can replace a round that the lost group, or one survivor, has decrypted.
 Members then accept the succession one by one, and the same entry appears soon after its author joins. The test shows only the recurrence. With a sealed record in its place, no one-time key recurred after the restart.

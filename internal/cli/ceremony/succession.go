@@ -204,8 +204,8 @@ func (o *OpenSuccession) checkReplica(storage *replica.Storage, group uint8) (re
 		signedHash = previous.KeptHash
 	}
 	switch {
-	case !storage.IsInitialized():
-		return fence, errors.New("this replica has lost its consensus state, and cannot know what it has signed: use the others")
+	case storage.MayLackSignedBlock():
+		return fence, errors.New("this replica has lost its consensus state or blocks, and cannot know what it has signed: use the others")
 	case tip.Height < expected.Height:
 		return fence, fmt.Errorf("this replica has height %d, expected %d: start it beside the others until it has caught up", tip.Height, expected.Height)
 	case tip.Hash != expected.Hash:

@@ -34,16 +34,13 @@ func (f *successionFixture) recoverFromEmptyDisk(self ledger.ServerID) {
 }
 
 // Majorities of both surviving groups have signed block 2, so the lost group can have certified it.
-func TestKnownIssueRecoveredReplicaCertifiesASuccessionOverItsSignedBlock(t *testing.T) {
+func TestRecoveredReplicaCertifiesNoSuccession(t *testing.T) {
 	recovered := ledger.ServerID{Group: 1, Index: 1}
 	f := newSuccessionFixture(t, ledger.ServerID{}, ledger.ServerID{Index: 1}, ledger.ServerID{Group: 1}, recovered)
 	f.recoverFromEmptyDisk(recovered)
 	replacing := f.propose(recovered)
 	testutil.RequireSuccess(t, f.certify(replacing, 1, 2))
-	errReplaced := errors.New("the succession replaces block 2")
-	result := errors.Join(f.certify(replacing, 1, 1), f.certify(replacing, 0, 0), f.certify(replacing, 0, 1))
-	if len(must.Get(replacing.Review()).Hashes) > 0 {
-		result = errReplaced
-	}
-	testutil.ExpectFailure(t, errReplaced, result)
+	testutil.RequireErrorContains(t, f.certify(replacing, 1, 1), "cannot know what it has signed")
+	testutil.RequireErrorContains(t, f.certify(replacing, 0, 0), "a member may hold")
+	testutil.RequireEqual(t, "hash count", len(must.Get(replacing.Review()).Hashes), 0)
 }

@@ -48,6 +48,13 @@ func (s *Storage) SaveFence(fence Fence) error {
 	return nil
 }
 
+// MayLackSignedBlock reports whether the replica can have signed a block after its tip that GetSignedBlock
+// does not return. Recovery on an empty disk restores the consensus state, but no signed block.
+func (s *Storage) MayLackSignedBlock() bool {
+	height := s.Blocks.Tip().Height + 1
+	return !s.isInitialized || s.state.Consensus.Height > height || s.state.Consensus.HasLostDiskAt(height)
+}
+
 // GetSignedBlock returns nil, or the block after the tip that the replica has signed.
 func (s *Storage) GetSignedBlock() *ledger.Block {
 	if block := s.state.Block; block != nil && block.Header.Height == s.Blocks.Tip().Height+1 {
