@@ -10,7 +10,7 @@ Three findings have a deterministic in-process test. No process test, simulator 
 
 ## Findings
 
-The first is fixed, and the others are [known issues](../docs/known-issues.md).
+The first and the last are fixed, and the others are [known issues](../docs/known-issues.md).
 
 **1. One lost disk lets a succession replace a saved block.** `certify` refuses a replica without a consensus state. But start-up recovery writes a state, with `HasLostDisk` and without the signed block, and that replica
 then certifies. With the group's third replica, which never signed the block, it is a majority. The other group takes that as proof that the block has no certificate, and gives it up, although its own disks are intact.
@@ -26,7 +26,7 @@ As a follower, such a machine confirms the leader's changes and stores none. As 
 subscriptions too. The message of `ErrDiverged` does not. A fix needs an identity of the file's history.
 
 **4. Status 503 can follow a request that took effect.** A follower repeats a repeatable request whose leader has failed. If no leader follows, or the next one refuses, the answer is 503, although the first may have committed it.
-The manual said that 503 means that nothing was stored. The fix is to answer 500 once a call was lost. This was found by reading, and has no test.
+The manual said that 503 means that nothing was stored. A follower now answers 500 once a call was lost. This was found by reading, and has no test.
 
 ## What held
 

@@ -82,6 +82,12 @@ func (s *Service) routeToLeader(route route, r *request) (isServed bool, err err
 		return false, s.waitForBarrier(route, r)
 	}
 	var forwarded *forwardedRequest
+	mayBeStored := false // Status 503 would deny what a failed leader may have committed.
+	defer func() {
+		if refusal, isRefusal := errors.AsType[*httpserver.Error](err); mayBeStored && isRefusal && refusal.StatusCode == http.StatusServiceUnavailable {
+			err = newError(http.StatusInternalServerError, "%v, which may still take effect; %v", replication.ErrCallLost, err)
+		}
+	}()
 	for deadline := time.Now().Add(leaderTimeout); ; {
 		role, err := s.waitForRole(r)
 		if err != nil {
@@ -97,6 +103,8 @@ func (s *Service) routeToLeader(route route, r *request) (isServed bool, err err
 		var response forwardedResponse
 		r.Suspend(func() { response, err = s.callLeader(r.Context(), role, forwarded) })
 		switch isRepeatable := err == nil || errors.Is(err, replication.ErrNotLeader) || forwarded.isRepeatable(route); {
+		case err == nil && mayBeStored && response.StatusCode == http.StatusServiceUnavailable:
+			return false, newError(http.StatusServiceUnavailable, "the next leader has refused its repetition")
 		case err == nil && response.StatusCode != 0:
 			for name, values := range response.Fields {
 				r.GetResponseHeader()[name] = values
@@ -107,7 +115,7 @@ func (s *Service) routeToLeader(route route, r *request) (isServed bool, err err
 		case !isRepeatable:
 			return false, newError(http.StatusInternalServerError, "%v, which may still take effect; only one with an idempotency key can be repeated safely", err)
 		case errors.Is(err, replication.ErrCallLost):
-			deadline = time.Now().Add(leaderTimeout)
+			deadline, mayBeStored = time.Now().Add(leaderTimeout), route.method != http.MethodGet
 		case time.Now().After(deadline):
 			return false, newError(http.StatusServiceUnavailable, "the member's leader keeps changing")
 		}
