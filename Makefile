@@ -26,7 +26,7 @@ IDLE_PRIORITY = $(shell chrt --idle 0 true 2>/dev/null && echo chrt --idle 0 || 
 
 # `make suite-NAME` runs one suite, with the flags of `go test` in TEST_FLAGS.
 # A process suite runs clusters in real time. A compute suite has no real-time timeout.
-PROCESS_SUITES := clients cluster console faults member operations wire
+PROCESS_SUITES := clients cluster console faults machines member operations wire
 COMPUTE_SUITES := simulator adversary compute
 packages.simulator := ./internal/sim
 packages.adversary := $(addprefix ./test/,adversary collusion countleak defences)

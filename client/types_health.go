@@ -42,6 +42,8 @@ type Health struct {
 	// Name is the name of the node's member.
 	Name       string     `json:"name"`
 	Membership Membership `json:"membership"`
+	// Role is empty for a member on one machine.
+	Role Role `json:"role,omitempty"`
 	// Permissions are those of the request's token: "metrics", "post" and "read".
 	Permissions []string `json:"permissions"`
 	// Round is the current round by ledger time.
@@ -105,4 +107,22 @@ type RoundTraffic struct {
 	// SavedEntryCount is the number of the member's own entries in the round's block. It
 	// is 0 for a token without the permission "read".
 	SavedEntryCount int `json:"saved_entry_count"`
+}
+
+// Role is the part of one of a member's several machines.
+type Role string
+
+// The values of Role.
+const (
+	// RoleLeader sends the member's entries. RoleFollower has a copy of its requests, and passes new ones on.
+	RoleLeader   Role = "leader"
+	RoleFollower Role = "follower"
+	// RoleNone is that during a failover, and while the machine catches up or lacks a majority.
+	RoleNone Role = "none"
+)
+
+// Probe is the body of a successful GET /healthz and GET /readyz.
+type Probe struct {
+	// Role is as in [Health].
+	Role Role `json:"role,omitempty"`
 }

@@ -27,6 +27,7 @@ func newDevCommand() *cobra.Command {
 	flags := newShapeFlags()
 	flags.IntVar(&flags.shape.MemberCount, "members", flags.shape.MemberCount, "members with their own process and API")
 	flags.IntVar(&flags.shape.SwarmMemberCount, "swarm-members", 0, "additional members that send only cover traffic")
+	flags.IntVar(&flags.shape.MachineCount, "machines", 0, "machines of the first member, 2 or 3 to replicate its outbox (default 1)")
 	command := &cobra.Command{
 		Use:   "dev",
 		Short: "Run a complete cluster on this machine",

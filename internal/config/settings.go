@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -102,6 +103,12 @@ type MemberSettings struct {
 	// OrderRecordsWithoutKey gives sealed records without an ordering key one order if true, and
 	// single ones none if false. By default they are ordered per recipient.
 	OrderRecordsWithoutKey *bool `toml:"order_records_without_key,omitempty"`
+	// Machines is empty, or has the UDP addresses of the member's two or three machines. MachineIndex is this one's.
+	Machines     []string `toml:"machines,omitempty"`
+	MachineIndex *int     `toml:"machine_index,omitempty"`
+	// PrivateMachineLink lifts the fixed rate of the link between the machines. It is off because
+	// the link then shows when the member writes; set it only on a private network.
+	PrivateMachineLink bool `toml:"private_machine_link,omitempty"`
 	// BootstrapAddresses is as in ServerSettings.
 	BootstrapAddresses []string `toml:"bootstrap_addresses,omitempty"`
 	LogLevel           string   `toml:"log_level,omitempty"`
@@ -148,10 +155,22 @@ func LoadMemberSettings(path string) (*MemberSettings, error) {
 		v.checkSetting(s.AllowRemoteAPI || IsLoopback(s.APIAddress),
 			"api_address %q is not a loopback address, and API traffic shows when this member writes: set allow_remote_api = true only on a private network", s.APIAddress)
 		v.checkSetting(s.RetainBlocks == nil || s.RetainGigabytes == 0, "retain_blocks and retain_gb must not be set together")
+		s.checkMachines(v)
 		v.checkSetting(s.MaxQueuedEntries >= 0, "max_queued_entries is %d, expected at least 0", s.MaxQueuedEntries)
 		v.checkAddresses("bootstrap_addresses", s.BootstrapAddresses...)
 		v.checkLogLevel(s.LogLevel)
 	})
+}
+
+func (s *MemberSettings) checkMachines(v *validator) {
+	count := len(s.Machines)
+	if count == 0 { // The other two settings may remain when an operator goes on with one machine.
+		return
+	}
+	v.checkSetting(count == 2 || count == 3, "machines has %d addresses, expected 2 or 3; omit it for one machine", count)
+	v.checkAddresses("machines", s.Machines...)
+	v.checkSetting(len(slices.Compact(slices.Sorted(slices.Values(s.Machines)))) == count, "machines has an address twice")
+	v.checkSetting(s.MachineIndex != nil && *s.MachineIndex >= 0 && *s.MachineIndex < count, "machine_index must be this machine's position in machines, from 0 to %d", count-1)
 }
 
 // SaveSettings atomically writes ServerSettings or MemberSettings.

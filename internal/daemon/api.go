@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/httpserver"
+	"meridian.example/meridian/internal/member"
 	"meridian.example/meridian/internal/member/api"
 	"meridian.example/meridian/internal/member/console"
 	"meridian.example/meridian/internal/transport"
@@ -57,6 +58,7 @@ func (s *memberSetup) startAPI(m *Member, listener net.Listener) {
 	options, secrets := &s.options, s.secrets
 	apiOptions := s.buildAPIOptions(m)
 	apiOptions.Directory, apiOptions.AllowRemoteWebhooks = m.GetDirectory(), s.settings.AllowRemoteWebhooks
+	apiOptions.Subscriptions, apiOptions.Machines = m.Subscriptions(), m.Machines()
 	service := api.New(apiOptions)
 	options.Logger.Info("member started", "api_address", listener.Addr().String(), "ledger_id", options.Genesis.LedgerID(),
 		"trusted_height", options.Genesis.GetTrustedHeight(), "version", version.Get())
@@ -82,10 +84,21 @@ func (m *Member) openPrivateStores(ctx context.Context) {
 	err := m.OpenPrivateHalf()
 	m.startLoop(m.RunArchiveLoops)
 	for ; err != nil; err = m.OpenPrivateHalf() {
-		select {
-		case <-ctx.Done():
+		if !waitForRetry(ctx) {
 			return
-		case <-time.After(openRetryInterval):
 		}
+	}
+	for isRunning := m.Machines() != nil; isRunning; isRunning = waitForRetry(ctx) {
+		m.ReportFailure(member.AlarmReplication, m.Machines().Run(ctx))
+	}
+}
+
+// waitForRetry returns false if ctx ends within openRetryInterval.
+func waitForRetry(ctx context.Context) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(openRetryInterval):
+		return true
 	}
 }

@@ -39,6 +39,8 @@ type MemberOptions struct {
 	ForkFreeHeight uint64
 	// OrderRecordsWithoutKey is as in member.Options.
 	OrderRecordsWithoutKey *bool
+	// Machines is as in member.Options. Only a member with an API can have several.
+	Machines *member.MachineOptions
 	// WrapDirectory, if not nil, returns the directory to use in place of the open data directory.
 	WrapDirectory func(vfs.FS) vfs.FS
 	// Logger may be nil.
@@ -112,10 +114,17 @@ func startPublicHalf(options MemberOptions, pauses *pauseState, open func(member
 	if m.Member, err = open(options.buildOptions(directory, m.host)); err != nil {
 		return nil, errors.Join(fmt.Errorf("open data directory %s: %w", options.DataDirectory, err), directory.Close())
 	}
+	link, err := m.openMachineLink(&options)
+	if err != nil {
+		return nil, errors.Join(err, m.Member.Close(), directory.Close())
+	}
 	warnOfUnboundedCopy(options, m.Store())
 	m.startTasks(directory, waitAtGate)
 	m.tasks.Go(func() error { return m.runPublicHalf(!options.DisableShaping) })
 	m.startLoop(m.RunLedgerLoop)
+	if link != nil {
+		m.tasks.Go(func() error { return link.Run(m.ctx) })
+	}
 	return m, nil
 }
 
@@ -124,7 +133,7 @@ func (o *MemberOptions) buildOptions(directory vfs.FS, host node.Host) member.Op
 		Genesis: o.Genesis, Checkpoint: o.Checkpoint, ForkFreeHeight: o.ForkFreeHeight, Keyring: o.Keyring, Directory: directory, DirectoryPath: o.DataDirectory,
 		RetainBlocks: o.RetainBlocks, SizeLimit: o.SizeLimit, OrderRecordsWithoutKey: o.OrderRecordsWithoutKey,
 		MaxQueuedEntries: o.MaxQueuedEntries, BootstrapAddresses: o.BootstrapAddresses,
-		Host: host, Random: rand.Reader, Logger: o.Logger,
+		Machines: o.Machines, Host: host, Random: rand.Reader, Logger: o.Logger,
 	}
 }
 

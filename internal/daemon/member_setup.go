@@ -27,6 +27,7 @@ func newMemberSetup(settings *config.MemberSettings) *memberSetup {
 		OrderRecordsWithoutKey: settings.OrderRecordsWithoutKey, ForkFreeHeight: settings.ForkFreeHeight,
 	}}
 	s.options.setRetention(settings)
+	s.options.setMachines(settings)
 	return s
 }
 

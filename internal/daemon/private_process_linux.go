@@ -72,6 +72,7 @@ func RunPrivateProcess(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	setup.options.setQueues(&memory.queues)
 	err = setup.runMember(ctx, closeWithTimeout, func() (*Member, error) { return setup.startPrivateProcess(ctx, &input, memory) })
 	if errors.Is(err, context.Canceled) {
 		return nil

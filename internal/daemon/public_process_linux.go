@@ -18,6 +18,7 @@ import (
 	"meridian.example/meridian/internal/gate"
 	"meridian.example/meridian/internal/ipc"
 	"meridian.example/meridian/internal/member"
+	"meridian.example/meridian/internal/member/machines"
 	"meridian.example/meridian/internal/storage/vfs"
 )
 
@@ -33,6 +34,7 @@ type sharedMemory struct {
 	pauses   pauseState
 	secrets  sharedSecrets
 	exchange member.Exchange
+	queues   machines.Queues
 }
 
 // supervisor keeps the private process of a member running.
@@ -60,6 +62,7 @@ func (s *memberSetup) startProcesses() (*Member, error) {
 	if err != nil {
 		return nil, fmt.Errorf("prepare the private process: %w", err)
 	}
+	s.options.setQueues(&memory.queues)
 	m, err := startPublicHalf(s.options, &memory.pauses, func(options member.Options) (_ *member.Member, err error) {
 		if child.lockIdentity, err = vfs.ReadLockIdentity(options.DirectoryPath); err != nil {
 			return nil, err

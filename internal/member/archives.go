@@ -58,7 +58,7 @@ func (m *Member) inspectOutbox() *inbox.OutboxState {
 		HasRecord:        func(id ledger.Hash) (bool, error) { return m.Writer().HasRecord(id) },
 		FindAbsence:      func(height uint64) (uint64, bool) { return m.Writer().FindAbsence(height) },
 	}
-	if directory, err := m.options.Directory.Sub("outbox"); err == nil {
+	if directory, err := m.options.Directory.Sub(outboxDirectoryName); err == nil {
 		names, err := directory.List()
 		state.Directory, state.IsNew = directory, err == nil && !slices.Contains(names, "log")
 	}
@@ -75,6 +75,9 @@ func (m *Member) listArchiveSlots() []*archiveSlot {
 // prepareScanner opens slot's archive if necessary. It returns nil unless a scan can run.
 func (m *Member) prepareScanner(slot *archiveSlot) *inbox.Scanner {
 	if slot.scanner.Load() == nil {
+		if slot.needsWriter && m.machines != nil && !m.machines.inspectOutbox(slot.outbox) {
+			return nil
+		}
 		m.ReportFailure(slot.alarmKind, m.openScanner(slot))
 	}
 	if slot.needsWriter && m.Writer() == nil {
@@ -92,6 +95,7 @@ func (m *Member) openScanner(slot *archiveSlot) error {
 	options := inbox.Options{FS: directory, Ledger: m.Store(), Genesis: o.Genesis, Keyring: o.Keyring, Logger: o.Logger, Outbox: slot.outbox, ApplyPruneLimit: m.applyPruneLimit}
 	if slot.needsWriter {
 		options.FindOwnEntries = func(block *ledger.Block) ([]archive.OwnEntry, error) { return m.Writer().FindOwnEntries(block) }
+		options.GetScanLimit = func() uint64 { return m.Writer().GetKnownHeight() }
 		options.ListLostSecretRanges = func() ([]archive.Gap, error) { return m.Writer().ListLostSecretRanges() }
 	}
 	scanner, err := slot.open(options)

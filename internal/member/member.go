@@ -19,6 +19,7 @@ import (
 	"meridian.example/meridian/internal/config"
 	"meridian.example/meridian/internal/gate"
 	"meridian.example/meridian/internal/member/mailbox"
+	"meridian.example/meridian/internal/member/private/subscription"
 	"meridian.example/meridian/internal/member/public"
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/storage/store"
@@ -46,6 +47,8 @@ type Options struct {
 	Host               node.Host
 	// OrderRecordsWithoutKey is as in writer.Options.
 	OrderRecordsWithoutKey *bool
+	// Machines is nil for a member on one machine.
+	Machines *MachineOptions
 	// Random must be safe for concurrent use.
 	Random io.Reader
 	Logger *slog.Logger
@@ -59,6 +62,9 @@ type Member struct {
 	private privateHalf
 	split   split
 	alarms  alarmLog
+	// machines is nil for a member on one machine.
+	machines      *Machines
+	subscriptions *subscription.Store
 	// work reports a change of the public state.
 	work    chan struct{}
 	changed atomic.Pointer[chan struct{}]
@@ -98,6 +104,9 @@ func newMember(options Options) (*Member, public.Options, error) {
 	}
 	m := &Member{options: options, alarms: alarmLog{failures: map[string]error{}}, work: make(chan struct{}, 1)}
 	m.changed.Store(new(make(chan struct{})))
+	if m.subscriptions = subscription.NewStore(options.Directory); options.Machines != nil {
+		m.machines = newMachines(m)
+	}
 	return m, public.Options{
 		Genesis: options.Genesis, Checkpoint: options.Checkpoint, Keys: options.Keyring.SigningKeys, Directory: ledgerDirectory, ForkDirectory: options.Directory,
 		RetainBlocks: options.RetainBlocks, SizeLimit: options.SizeLimit, GetPruneLimit: m.getPruneLimit, BootstrapAddresses: options.BootstrapAddresses,

@@ -14,6 +14,8 @@ import (
 // of which syncs the outbox. Only a member that prunes needs them.
 const releaseInterval = 32
 
+const outboxDirectoryName = "outbox"
+
 // privateHalf is the state of the writer's loop.
 type privateHalf struct {
 	writer atomic.Pointer[writer.Writer]
@@ -30,33 +32,45 @@ type privateHalf struct {
 
 // OpenPrivateHalf loads the outbox. A failure raises AlarmOutbox, and the call may be repeated.
 func (m *Member) OpenPrivateHalf() error {
-	opened, err := m.openWriter()
+	opened, err := m.openWriter(m.split.isReplacement && m.machines == nil)
+	if err == nil && m.machines == nil {
+		opened, err = m.retireReplica(opened)
+	}
 	m.private.writer.Store(opened)
 	m.ReportFailure(AlarmOutbox, err)
 	m.signalWork()
 	return err
 }
 
-func (m *Member) openWriter() (*writer.Writer, error) {
+// openWriter takes writer.Options.ReplacesWriter.
+func (m *Member) openWriter(replacesWriter bool) (*writer.Writer, error) {
 	o := m.options
-	outboxDirectory, err := o.Directory.Sub("outbox")
+	outboxDirectory, err := o.Directory.Sub(outboxDirectoryName)
 	if err != nil {
 		return nil, err
 	}
 	options := writer.Options{
 		FS: outboxDirectory, Store: m.Store(), Mailbox: &m.mailbox, Genesis: o.Genesis, Keyring: o.Keyring,
 		GetCurrentTip: m.GetCurrentTip, SignalWork: m.signalWork, Now: o.Host.WallTime, Random: o.Random, MaxQueuedEntries: o.MaxQueuedEntries,
-		ReplacesWriter: m.Writer() != nil || m.split.isReplacement, IsPaused: func() bool { return m.GetHealth().IsPaused }, OrderRecordsWithoutKey: o.OrderRecordsWithoutKey,
+		ReplacesWriter: replacesWriter, ReadFileIdentity: m.getIdentityReader(), IsPaused: func() bool { return m.GetHealth().IsPaused }, OrderRecordsWithoutKey: o.OrderRecordsWithoutKey,
 	}
-	if o.DirectoryPath != "" {
-		options.ReadFileIdentity = func(name string) (string, error) {
-			return vfs.ReadFileIdentity(filepath.Join(o.DirectoryPath, "outbox", name))
-		}
+	if m.machines != nil {
+		options.Replica = m.machines.newReplica()
 	}
 	if m.private.archives.Load() != nil {
 		options.GetArchive = m.getSentArchive
 	}
 	return writer.Open(options)
+}
+
+// getIdentityReader returns vfs.ReadFileIdentity for the files of the outbox, or nil if they are in memory.
+func (m *Member) getIdentityReader() func(name string) (string, error) {
+	if m.options.DirectoryPath == "" {
+		return nil
+	}
+	return func(name string) (string, error) {
+		return vfs.ReadFileIdentity(filepath.Join(m.options.DirectoryPath, outboxDirectoryName, name))
+	}
 }
 
 // Writer returns the private half, or nil before it is open.
@@ -71,7 +85,10 @@ func (m *Member) processWriter() {
 	if w := m.Writer(); w != nil {
 		err := w.Advance(m.mailbox.GetView())
 		if errors.Is(err, writer.ErrDiscardedBranch) {
-			m.ReportFailure(AlarmOutbox, m.reopenWriter(w))
+			if m.machines != nil {
+				m.machines.recordOffers()
+			}
+			m.ReportFailure(AlarmOutbox, m.reopenWriter(w, m.machines == nil))
 			return
 		}
 		m.ReportFailure(AlarmOutbox, err)
@@ -81,11 +98,11 @@ func (m *Member) processWriter() {
 }
 
 // reopenWriter replaces w. After an error w stays in place, and refuses all calls.
-func (m *Member) reopenWriter(w *writer.Writer) error {
+func (m *Member) reopenWriter(w *writer.Writer, replacesWriter bool) error {
 	if err := w.Close(); err != nil {
 		return err
 	}
-	opened, err := m.openWriter()
+	opened, err := m.openWriter(replacesWriter)
 	if err == nil {
 		m.private.writer.Store(opened)
 		m.signalWork()

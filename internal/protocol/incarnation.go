@@ -23,3 +23,9 @@ func NewIncarnation(startTime time.Time, nonce uint64) Incarnation {
 	}
 	return Incarnation(deciseconds<<incarnationNonceBits | nonce&(1<<incarnationNonceBits-1))
 }
+
+// NewPreemptingIncarnation returns the incarnation of a machine that has succeeded another of its member at startTime.
+// Its high bits count the seconds down from 2^33, so it precedes every other kind, and every earlier one of its own.
+func NewPreemptingIncarnation(startTime time.Time, nonce uint64) Incarnation {
+	return Incarnation(uint64(1<<33-startTime.Unix())<<incarnationNonceBits | nonce&(1<<incarnationNonceBits-1))
+}

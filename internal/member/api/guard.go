@@ -76,6 +76,9 @@ const (
 // findPermissions returns the rights of the request's token. It compares digests in
 // constant time, which also hides the tokens' lengths.
 func (g *guard) findPermissions(r *http.Request) (granted Permission) {
+	if forwarded, isForwarded := r.Context().Value(forwardedKey{}).(Permission); isForwarded {
+		return forwarded
+	}
 	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
 	if !strings.EqualFold(scheme, "Bearer") || strings.TrimSpace(token) == "" {
 		return 0

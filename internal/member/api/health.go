@@ -47,7 +47,7 @@ func (h statusHandler) listAlarms(nodeAlarms []public.Alarm, showsActivity bool)
 func (h statusHandler) collectHealth(showsActivity bool) client.Health {
 	health := h.node.GetHealth()
 	return client.Health{
-		Name: health.Name, Membership: client.Membership(health.Membership), Version: version.Get(), Alarms: h.listAlarms(health.Alarms, showsActivity),
+		Role: h.getRole(), Name: health.Name, Membership: client.Membership(health.Membership), Version: version.Get(), Alarms: h.listAlarms(health.Alarms, showsActivity),
 		Round: health.Round, Height: health.TipHeight, IsCaughtUp: !health.IsCatchingUp, BehindCause: health.BehindCause,
 		ParticipantCount: health.ParticipantCount, RosterSize: health.RosterSize,
 		ClockOffsetSeconds: health.ClockOffset.Seconds(), SendLeadSeconds: health.SendLead.Seconds(), IsWritable: health.IsWritable,
@@ -70,17 +70,29 @@ func convertTraffic(traffic public.RoundTraffic) client.RoundTraffic {
 	}
 }
 
+// getRole returns "" for a member on one machine.
+func (h statusHandler) getRole() client.Role {
+	if h.machines == nil {
+		return ""
+	}
+	role, _ := h.machines.GetRole()
+	return role
+}
+
 func (h statusHandler) getLiveness(r *request) error {
 	for _, alarm := range h.node.GetHealth().Alarms {
 		if alarm.Kind == public.AlarmStalled {
 			return newError(http.StatusServiceUnavailable, "%s", alarm.Message)
 		}
 	}
-	return r.WriteJSON(http.StatusOK, struct{}{})
+	return r.WriteJSON(http.StatusOK, client.Probe{Role: h.getRole()})
 }
 
-// getReadiness needs no token, so it depends only on the public half.
+// getReadiness needs no token, so it depends only on the public half and on whether the machines are up to date.
 func (h statusHandler) getReadiness(r *request) error {
+	if h.machines != nil && h.machines.CheckReady() != nil {
+		return newError(http.StatusServiceUnavailable, "this machine has the role %s, and cannot acknowledge a request; GET /v1/health has the cause", h.getRole())
+	}
 	if h.checkCaughtUp() != nil {
 		return newError(http.StatusServiceUnavailable, "the node does not have the ledger's latest block; GET /v1/health has the cause")
 	}

@@ -705,7 +705,7 @@ paths:
   /readyz:
     get:
       operationId: getReadiness
-      summary: Probe whether the node has the ledger's latest block; 503 if not.
+      summary: Probe whether the node has the ledger's latest block and, on one of several machines, can acknowledge a request; 503 if not.
       security: []
       responses: *probeResponses
 components:
@@ -1006,6 +1006,7 @@ components:
       properties:
         name: {type: string}
         membership: {type: string, enum: [active, pending, revoked, key_replaced, unknown]}
+        role: {type: string, enum: [leader, follower, none], description: Only on a member with several machines.}
         permissions: {type: array, items: {type: string, enum: [metrics, post, read]}, description: Those of the request's token.}
         behind_cause: {type: string}
         round: {$ref: "#/components/schemas/Unsigned"}

@@ -44,6 +44,7 @@ var statusCodes = []struct {
 	{writer.ErrTooLarge, http.StatusRequestEntityTooLarge},
 	{writer.ErrFull, http.StatusTooManyRequests},
 	{mailbox.ErrBehind, http.StatusServiceUnavailable},
+	{writer.ErrNotReplicated, http.StatusServiceUnavailable},
 	{writer.ErrClosed, http.StatusServiceUnavailable},
 	{context.Canceled, http.StatusServiceUnavailable},
 	// The node repairs damage in the background.

@@ -37,7 +37,7 @@ func (s *Service) listRoutes() []route {
 	)
 	submissions, records := submissionHandler{s.reader}, recordHandler{s.reader}
 	proofs, blocks := proofHandler{s.reader, s.options.Keyring}, blockHandler{s.reader, s.options.Genesis}
-	status, subscriptions := statusHandler{s.reader, s.guard}, s.newSubscriptionHandler()
+	status, subscriptions := statusHandler{s.reader, s.guard, s.options.Machines}, s.newSubscriptionHandler()
 	documents := documentHandler{submissions, s.options.Directory}
 	return []route{
 		{post, "/v1/entries", submissions.submitEntry, write, classSubmission, outbox, ""},
@@ -145,6 +145,9 @@ func (s *Service) serveRoute(routes []route, w http.ResponseWriter, r *http.Requ
 	}
 	return s.limiters[selectClass(route.class, query)].ServeRequest(w, r, func(admitted *httpserver.Request) error {
 		r := &request{Request: admitted, query: query, checkToken: checkToken}
+		if isServed, err := s.routeToLeader(route, r); isServed || err != nil {
+			return err
+		}
 		if err := s.reader.waitUntilOpen(r, route.components); err != nil {
 			return err
 		}

@@ -7,6 +7,7 @@
 package api
 
 import (
+	"cmp"
 	"crypto/tls"
 	"log/slog"
 	"net/http"
@@ -15,6 +16,7 @@ import (
 	"meridian.example/meridian/internal/config"
 	"meridian.example/meridian/internal/gate"
 	"meridian.example/meridian/internal/httpserver"
+	"meridian.example/meridian/internal/member"
 	"meridian.example/meridian/internal/member/private/subscription"
 	"meridian.example/meridian/internal/storage/vfs"
 	"meridian.example/meridian/ledger"
@@ -33,6 +35,9 @@ type Options struct {
 	AllowRemote bool
 	// Directory is the data directory, which holds the subscriptions and the documents during their upload.
 	Directory vfs.FS
+	// Subscriptions, if not nil, is the store of Directory. Machines is nil for a member on one machine.
+	Subscriptions *subscription.Store
+	Machines      *member.Machines
 	// AllowRemoteWebhooks is the member's setting of that name.
 	AllowRemoteWebhooks bool
 	// TLS is nil for an unencrypted API.
@@ -62,9 +67,11 @@ func New(options Options) *Service {
 	for class, limits := range classLimits {
 		s.limiters[class] = httpserver.NewLimiter(limits)
 	}
-	s.metrics = newMetrics(statusHandler{s.reader, s.guard})
-	s.pusher = &subscription.Pusher{Store: subscription.NewStore(options.Directory), ReadPage: s.readWebhookPage, AllowsRemote: options.AllowRemoteWebhooks}
-	s.mux = s.buildMux()
+	s.metrics = newMetrics(statusHandler{s.reader, s.guard, options.Machines})
+	s.pusher = &subscription.Pusher{Store: cmp.Or(options.Subscriptions, subscription.NewStore(options.Directory)), ReadPage: s.readWebhookPage, AllowsRemote: options.AllowRemoteWebhooks}
+	if s.mux = s.buildMux(); options.Machines != nil {
+		options.Machines.SetCallHandler(s.serveForwardedRequest)
+	}
 	return s
 }
 

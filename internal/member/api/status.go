@@ -2,6 +2,7 @@ package api
 
 import (
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/member"
 	"meridian.example/meridian/internal/version"
 	"meridian.example/meridian/ledger"
 )
@@ -10,6 +11,8 @@ import (
 type statusHandler struct {
 	freshReader
 	guard *guard
+	// machines is Options.Machines.
+	machines *member.Machines
 }
 
 func (h statusHandler) getStatus(r *request) error {

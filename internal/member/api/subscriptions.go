@@ -215,4 +215,10 @@ func (s *Service) newSubscriptionHandler() subscriptionHandler {
 }
 
 // RunWebhooks pushes records to the subscriptions' webhooks until ctx ends.
-func (s *Service) RunWebhooks(ctx context.Context) { s.pusher.Run(ctx) }
+func (s *Service) RunWebhooks(ctx context.Context) {
+	if s.options.Machines != nil {
+		s.runWhileLeader(ctx, s.pusher.Run)
+	} else {
+		s.pusher.Run(ctx)
+	}
+}

@@ -229,7 +229,9 @@ func (c *connection) recordOutcome(report protocol.Report) {
 	l, state := c.links, c.links.chain.getState()
 	if report.IsDuplicate {
 		// The outcome is that of the other process.
-		l.duplicate.recordReport(c.group, state)
+		if !l.duplicate.isOutdated(report.SubmissionRound) {
+			l.duplicate.recordReport(c.group, state)
+		}
 		return
 	}
 	for _, w := range l.history.recordOutcome(c, report.Round, report.Outcome, state.tip.Configuration.Sequence) {

@@ -26,6 +26,14 @@ type duplicateDetector struct {
 	roundGroups, previousGroups uint8
 	// remainingRounds is positive while the node sends probes instead of shares.
 	remainingRounds uint64
+	// isPreempting lasts from Node.Preempt to the first shares, which are for preemptedRound.
+	isPreempting   bool
+	preemptedRound uint64
+}
+
+// isOutdated reports whether a report about the submission for round precedes a preemption.
+func (d *duplicateDetector) isOutdated(round uint64) bool {
+	return d.isPreempting || round < d.preemptedRound && round+standDownRounds >= d.preemptedRound
 }
 
 func (d *duplicateDetector) isStandingDown() bool { return d.remainingRounds > 0 }
@@ -68,7 +76,8 @@ func (d *duplicateDetector) listProbeTargets(pool *workerPool, round uint64) (ta
 // protocol.Incarnation.
 type shareRun struct {
 	// startTime is the ledger time of the run's first round, or the zero time.
-	startTime time.Time
+	startTime    time.Time
+	isPreempting bool
 }
 
 // recordSubmission returns the start of the run for a submission in round.
@@ -78,7 +87,7 @@ type shareRun struct {
 func (r *shareRun) recordSubmission(configuration *ledger.Configuration, schedule *admission.Schedule, round uint64, isProbe bool, answeredRound uint64) time.Time {
 	lastRound, maxGapRounds := max(answeredRound, configuration.RoundAt(r.startTime)), protocol.GetAttemptWindow(configuration.Parameters.RoundDuration)+1
 	if schedule.FindEarlierRound(round, int(maxGapRounds)) > lastRound {
-		r.startTime = time.Time{}
+		*r = shareRun{}
 	}
 	if !isProbe && r.startTime.IsZero() {
 		r.startTime = configuration.RoundStart(round)

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"meridian.example/meridian/internal/member/machines"
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/protocol/catchup"
 	"meridian.example/meridian/internal/protocol/clock"
@@ -28,6 +29,8 @@ type links struct {
 	keys     sessionKeys
 	// announcedHeight is the latest height that a source of stripes has announced.
 	announcedHeight atomic.Uint64
+	// hasChosenPeer is the argument of Node.SetChosenPeer.
+	hasChosenPeer atomic.Bool
 
 	mutex     sync.Mutex
 	pool      workerPool
@@ -56,6 +59,7 @@ type linkState struct {
 	isDuplicate        bool
 	hasDuplicateReport bool
 	isDuplicateUnknown bool
+	machineFlags       machines.Flags
 	latePartsDuration  time.Duration
 }
 
@@ -66,6 +70,7 @@ func (l *links) publishState() {
 		traffic: l.history.getTraffic(), alarms: l.monitor.listAlarms(), isDuplicate: l.duplicate.isStandingDown(),
 		hasDuplicateReport: l.duplicate.hasReport(), isDuplicateUnknown: l.history.isDuplicateUnknown(), latePartsDuration: slices.Max(l.latePartsDurations[:]),
 	}
+	state.machineFlags = l.getMachineFlags()
 	for group := range uint8(ledger.GroupCount) {
 		health := l.pool.getGroupHealth(group, l.host.Now())
 		health.MissCount, health.IsPaused = l.history.countMisses(group), l.monitor.pausedGroups&(1<<group) != 0
@@ -74,7 +79,7 @@ func (l *links) publishState() {
 	previous := l.state.Swap(state)
 	if previous == nil || previous.barrierRound != state.barrierRound || previous.isDuplicate != state.isDuplicate || previous.hasDuplicateReport != state.hasDuplicateReport ||
 		previous.isDuplicateUnknown != state.isDuplicateUnknown || len(previous.alarms) != len(state.alarms) || !slices.Equal(previous.acceptedRounds, state.acceptedRounds) ||
-		!slices.Equal(previous.attendedRounds, state.attendedRounds) {
+		!slices.Equal(previous.attendedRounds, state.attendedRounds) || previous.machineFlags != state.machineFlags {
 		l.onChange()
 	} else {
 		sendSignal(l.chain.stateChanged)

@@ -90,7 +90,9 @@ func (l *links) checkHealth(state *chainState) {
 	m.checkConnections(&l.pool, l.fetcher.GetFailure(), l.host.Now())
 	m.checkProgress(state, l.reports.getPausedGroups(state.getBoundLifetime(), readInstant(l.host)))
 	m.checkClock(configuration, l.timing.listCorrections(l.clock))
-	m.checkDuplicate(configuration, &l.duplicate, &l.history)
+	if groups := l.duplicate.endRound(&l.history); !l.hasChosenPeer.Load() {
+		m.checkDuplicate(configuration, &l.duplicate, groups)
+	}
 	if l.history.hasOnlyMismatches(alarmRounds) {
 		m.recordEvent(AlarmExcluded, "the submissions of %d consecutive rounds up to %d were not accepted", alarmRounds, l.history.getTraffic().latest.Round)
 	}
@@ -163,8 +165,7 @@ func (m *monitor) checkClock(configuration *ledger.Configuration, corrections []
 	}
 }
 
-func (m *monitor) checkDuplicate(configuration *ledger.Configuration, detector *duplicateDetector, history *submissionHistory) {
-	groups := detector.endRound(history)
+func (m *monitor) checkDuplicate(configuration *ledger.Configuration, detector *duplicateDetector, groups uint8) {
 	if detector.isStandingDown() {
 		m.recordCondition(AlarmDuplicateKey, "another node with the same key_file was running first: this node sends nothing until that one stops; if it is not yours, have the key replaced")
 	} else if groups != 0 {

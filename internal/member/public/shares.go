@@ -48,7 +48,7 @@ func (n *Node) prepareShares(state *chainState, round uint64, isProbe bool) erro
 		return nil
 	}
 	previous.erase()
-	header.Incarnation = protocol.NewIncarnation(n.sender.run.recordSubmission(configuration, n.links.getSchedule(), round, isProbe, n.links.findAnsweredRound()), n.sender.incarnation)
+	header.Incarnation = n.selectIncarnation(state, round, isProbe)
 	next, member := &roundShares{header: header, wallLead: wallLead}, state.identity.index
 	n.sender.shares = next
 	context := shares.Round{LedgerID: state.tip.LedgerID, Configuration: configuration, Number: round}

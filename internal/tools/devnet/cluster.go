@@ -54,7 +54,9 @@ type Cluster struct {
 	// Servers is sorted by group, then by index.
 	Servers []*Server
 	Members []*Member
-	Swarms  Processes
+	// Machines is empty, or has Members[0] and that member's other machines.
+	Machines []*Member
+	Swarms   Processes
 
 	executable string
 	ports      PortReservation
@@ -158,26 +160,46 @@ func (c *Cluster) addServers() error {
 }
 
 func (c *Cluster) addMembers() error {
-	for index, address := range c.Addresses.MemberAPIs {
-		name := getMemberName(index)
-		files := GetNodeFiles(filepath.Join(c.Directory, name))
-		if err := c.PrepareMember(index, files); err != nil {
-			return err
-		}
-		token, err := config.ReadTextFile(files.APITokenFile, maxTokenFileSize)
+	for index := range c.Addresses.MemberAPIs {
+		member, err := c.newMember(getMemberName(index), index, 0)
 		if err != nil {
-			return err
-		}
-		member := &Member{
-			Process: c.newProcess(name, "member", "--config", files.SettingsFile), NodeFiles: files,
-			Index: index, APIURL: "http://" + address, APIToken: strings.TrimSpace(string(token)),
-		}
-		if member.Client, err = client.New(member.APIURL, member.APIToken); err != nil {
 			return err
 		}
 		c.Members = append(c.Members, member)
 	}
+	for machineIndex, address := range c.Addresses.MachineLinks {
+		machine, err := c.Members[0], c.ports.allowDatagrams(address)
+		if machineIndex > 0 && err == nil {
+			machine, err = c.newMember(fmt.Sprintf("%s-machine-%d", getMemberName(0), machineIndex), 0, machineIndex)
+		}
+		if err != nil {
+			return err
+		}
+		c.Machines = append(c.Machines, machine)
+	}
 	return nil
+}
+
+func (c *Cluster) newMember(name string, index, machineIndex int) (*Member, error) {
+	files := GetNodeFiles(filepath.Join(c.Directory, name))
+	if err := c.prepareMachine(index, machineIndex, files); err != nil {
+		return nil, err
+	}
+	token, err := config.ReadTextFile(files.APITokenFile, maxTokenFileSize)
+	if err != nil {
+		return nil, err
+	}
+	member := &Member{
+		Process: c.newProcess(name, "member", "--config", files.SettingsFile), NodeFiles: files,
+		Index: index, APIURL: "http://" + c.getAPIAddress(index, machineIndex), APIToken: strings.TrimSpace(string(token)),
+	}
+	member.Client, err = client.New(member.APIURL, member.APIToken)
+	return member, err
+}
+
+// listMemberNodes returns Members and the further Machines.
+func (c *Cluster) listMemberNodes() []*Member {
+	return slices.Concat(c.Members, c.Machines[min(1, len(c.Machines)):])
 }
 
 func (c *Cluster) addSwarms() error {
@@ -205,7 +227,7 @@ func (c *Cluster) ListProcesses() (processes Processes) {
 	for _, server := range c.Servers {
 		processes = append(processes, server.Process)
 	}
-	for _, member := range c.Members {
+	for _, member := range c.listMemberNodes() {
 		processes = append(processes, member.Process)
 	}
 	return append(processes, c.Swarms...)
@@ -218,7 +240,7 @@ func (c *Cluster) Start() error { return c.ListProcesses().Start() }
 // valid, and releases the ports. Open can resume the directory.
 func (c *Cluster) Close() error {
 	defer c.ports.Release()
-	for _, member := range c.Members {
+	for _, member := range c.listMemberNodes() {
 		member.Client.Close()
 	}
 	return errors.Join(c.ListProcesses().Stop(), os.RemoveAll(c.GetManifestPath()))

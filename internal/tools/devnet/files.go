@@ -103,6 +103,18 @@ func (l *Layout) PrepareServer(id ledger.ServerID, files NodeFiles, isNewLedger 
 // PrepareMember writes the files of the API member with a roster index, unless its
 // settings exist. The paths must be absolute.
 func (l *Layout) PrepareMember(index int, files NodeFiles) error {
+	return l.prepareMachine(index, 0, files)
+}
+
+func (l *Layout) getAPIAddress(index, machineIndex int) string {
+	if machineIndex > 0 {
+		return l.Addresses.MachineAPIs[machineIndex-1]
+	}
+	return l.Addresses.MemberAPIs[index]
+}
+
+// prepareMachine gives each machine its own copy of the key file, and its own token.
+func (l *Layout) prepareMachine(index, machineIndex int, files NodeFiles) error {
 	if FileExists(files.SettingsFile) {
 		return nil
 	}
@@ -112,8 +124,12 @@ func (l *Layout) PrepareMember(index int, files NodeFiles) error {
 	if err := vfs.WriteFileAtomically(files.APITokenFile, []byte(rand.Text()+rand.Text()+"\n"), 0o600); err != nil {
 		return err
 	}
-	return config.SaveSettings(files.SettingsFile, &config.MemberSettings{
+	settings := &config.MemberSettings{
 		Genesis: l.GetGenesisPath(), KeyFile: files.KeyFile, DataDirectory: files.DataDirectory,
-		APIAddress: l.Addresses.MemberAPIs[index], APITokenFile: files.APITokenFile, RetainBlocks: l.MemberRetainBlocks,
-	})
+		APIAddress: l.getAPIAddress(index, machineIndex), APITokenFile: files.APITokenFile, RetainBlocks: l.MemberRetainBlocks,
+	}
+	if index == 0 && len(l.Addresses.MachineLinks) > 0 {
+		settings.Machines, settings.MachineIndex = l.Addresses.MachineLinks, &machineIndex
+	}
+	return config.SaveSettings(files.SettingsFile, settings)
 }

@@ -12,6 +12,7 @@
 package devnet
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -20,6 +21,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/config"
+	"meridian.example/meridian/internal/member/machines"
 	"meridian.example/meridian/ledger"
 )
 
@@ -36,6 +38,8 @@ type Shape struct {
 	// SwarmMemberCount members that share processes in the roster.
 	MemberCount      int `json:"member_count"`
 	SwarmMemberCount int `json:"swarm_member_count"`
+	// MachineCount, if above 1, is the number of machines of the first member.
+	MachineCount int `json:"machine_count,omitempty"`
 	// ReplicaCount and WorkerCount (stand-alone workers) are per group.
 	ReplicaCount int               `json:"replica_count"`
 	WorkerCount  int               `json:"worker_count"`
@@ -56,6 +60,7 @@ func (s Shape) Validate() error {
 		CheckRange("members", s.MemberCount, 0, maxMemberCount),
 		CheckRange("swarm-members", s.SwarmMemberCount, 0, maxMemberCount),
 		CheckRange("the total number of members", s.GetRosterSize(), 1, maxMemberCount),
+		CheckRange("machines", cmp.Or(s.MachineCount, 1), 1, min(s.MemberCount, 1)*(machines.MaxCount-1)+1),
 		CheckRange("replicas", s.ReplicaCount, ledger.MinReplicaCount, ledger.MaxReplicaCount),
 		CheckRange("workers", s.WorkerCount, 0, ledger.MaxWorkerCount),
 		s.Parameters.Validate(),
@@ -95,6 +100,9 @@ type Addresses struct {
 	// Servers is indexed by ledger.ServerID's Group and Index.
 	Servers    [ledger.GroupCount][]ServerAddresses `json:"servers"`
 	MemberAPIs []string                             `json:"member_apis"`
+	// MachineLinks has an element for each machine of the first member, and MachineAPIs for each but the first.
+	MachineLinks []string `json:"machine_links,omitempty"`
+	MachineAPIs  []string `json:"machine_apis,omitempty"`
 }
 
 // Layout describes a cluster. It is stored as layout.json and genesis.json.

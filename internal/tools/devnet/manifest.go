@@ -4,12 +4,14 @@ import "path/filepath"
 
 // manifest is the content of cluster.json, through which tools find the nodes.
 type manifest struct {
-	Genesis          string            `json:"genesis"`
-	OperatorKeyFiles []string          `json:"operator_key_files"`
-	Replicas         []serverManifest  `json:"replicas"`
-	Workers          []serverManifest  `json:"workers,omitempty"`
-	Members          []memberManifest  `json:"members"`
-	Swarms           []processManifest `json:"swarms,omitempty"`
+	Genesis          string           `json:"genesis"`
+	OperatorKeyFiles []string         `json:"operator_key_files"`
+	Replicas         []serverManifest `json:"replicas"`
+	Workers          []serverManifest `json:"workers,omitempty"`
+	Members          []memberManifest `json:"members"`
+	// Machines lists all machines of the first member, if it has several.
+	Machines []memberManifest  `json:"machines,omitempty"`
+	Swarms   []processManifest `json:"swarms,omitempty"`
 }
 
 type processManifest struct {
@@ -59,6 +61,9 @@ func (c *Cluster) WriteManifest() error {
 	}
 	for _, member := range c.Members {
 		m.Members = append(m.Members, memberManifest{member.Index, describeProcess(member.Process, member.DataDirectory), member.APIURL, member.APITokenFile})
+	}
+	for index, machine := range c.Machines {
+		m.Machines = append(m.Machines, memberManifest{index, describeProcess(machine.Process, machine.DataDirectory), machine.APIURL, machine.APITokenFile})
 	}
 	for _, swarm := range c.Swarms {
 		m.Swarms = append(m.Swarms, describeProcess(swarm, filepath.Join(c.Directory, swarm.Name)))

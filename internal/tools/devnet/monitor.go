@@ -20,17 +20,28 @@ func (m *Member) GetHeight(ctx context.Context) (uint64, error) {
 	return status.Height, err
 }
 
+// GetRole returns client.RoleNone if the machine does not answer.
+func (m *Member) GetRole(ctx context.Context) client.Role {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	health, err := m.Client.GetHealth(ctx)
+	if err != nil {
+		return client.RoleNone
+	}
+	return health.Role
+}
+
 // WaitUntilReady waits until every running member has verified a new block and
 // every running swarm has reported the same. It fails if a node fails meanwhile.
 func (c *Cluster) WaitUntilReady(ctx context.Context) error {
-	members, swarms := slices.Clone(c.Members), slices.Clone(c.Swarms)
+	members, swarms := c.listMemberNodes(), slices.Clone(c.Swarms)
 	initialHeights := make(map[*Member]uint64)
 	hasAdvanced := func(member *Member) bool {
 		height, err := member.GetHeight(ctx)
 		if _, isKnown := initialHeights[member]; err == nil && !isKnown {
 			initialHeights[member] = height
 		}
-		return height > initialHeights[member]
+		return height > initialHeights[member] && (!slices.Contains(c.Machines, member) || member.GetRole(ctx) != client.RoleNone)
 	}
 	err := c.ListProcesses().WaitUntil(ctx, func() bool {
 		members = slices.DeleteFunc(members, func(member *Member) bool { return !member.IsRunning() || hasAdvanced(member) })

@@ -2,6 +2,7 @@ package devnet
 
 import (
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net"
 	"os"
@@ -21,7 +22,7 @@ const (
 // works across users and directories, and ends with the process. The zero value
 // is ready for use.
 type PortReservation struct {
-	locks []net.PacketConn
+	locks []io.Closer
 }
 
 // ReserveAddress returns a free loopback address and holds it until Release.
@@ -56,6 +57,21 @@ func (r *PortReservation) lockAddress(address string) error {
 	return listener.Close()
 }
 
+// allowDatagrams frees the UDP port of a reserved address for a node. A TCP socket becomes the lock.
+func (r *PortReservation) allowDatagrams(address string) error {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return err
+	}
+	for index, lock := range r.locks {
+		if socket, isUDP := lock.(net.PacketConn); isUDP && socket.LocalAddr().String() == address {
+			r.locks[index] = listener
+			return socket.Close()
+		}
+	}
+	return listener.Close()
+}
+
 // Release ends all reservations.
 func (r *PortReservation) Release() {
 	for _, lock := range r.locks {
@@ -66,6 +82,9 @@ func (r *PortReservation) Release() {
 
 func (r *PortReservation) reserveAddresses(shape Shape) (addresses Addresses, err error) {
 	addresses.MemberAPIs = make([]string, shape.MemberCount)
+	if shape.MachineCount > 1 {
+		addresses.MachineLinks, addresses.MachineAPIs = make([]string, shape.MachineCount), make([]string, shape.MachineCount-1)
+	}
 	for group := range addresses.Servers {
 		addresses.Servers[group] = make([]ServerAddresses, shape.ReplicaCount+shape.WorkerCount)
 	}
@@ -84,8 +103,10 @@ func (a *Addresses) listBoundAddresses() (addresses []*string) {
 			addresses = append(addresses, &servers[index].Listen, &servers[index].Admin)
 		}
 	}
-	for index := range a.MemberAPIs {
-		addresses = append(addresses, &a.MemberAPIs[index])
+	for _, list := range [][]string{a.MemberAPIs, a.MachineAPIs, a.MachineLinks} {
+		for index := range list {
+			addresses = append(addresses, &list[index])
+		}
 	}
 	return addresses
 }

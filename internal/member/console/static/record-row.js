@@ -29,6 +29,7 @@ const STATE_BADGES = /** @type {const} */ ({
 const REASON_TEXTS = {
   backlog: "Waiting behind your earlier posts.",
   cancelling: "Cancellation pending. It is not sent again.",
+  follower: "Another machine of this member sends it.",
   held: "Held briefly after a disruption, to hide who posts.",
   in_flight: "Sent, and waiting for its block.",
   missing_key: "Waiting until the node's operator confirms its key file.",

@@ -45,6 +45,8 @@ type Options struct {
 	FindOwnEntries func(block *ledger.Block) ([]archive.OwnEntry, error)
 	// ListLostSecretRanges, which may be nil, is the method of writer.Writer. Only ScanBlocks calls it.
 	ListLostSecretRanges func() ([]archive.Gap, error)
+	// GetScanLimit, which may be nil, returns the last block that may be scanned yet.
+	GetScanLimit func() uint64
 	// Outbox, which may be nil, lets a scanner from OpenSent detect lost submissions.
 	Outbox *OutboxState
 	// ApplyPruneLimit, which may be nil, puts Scanner.GetPruneLimit into effect, or 0 while the scanner

@@ -60,7 +60,14 @@ func (s *Scanner) advanceArchive() (hasMore bool, err error) {
 	} else {
 		s.downtime = previousDowntime // Its blocks are scanned again.
 	}
-	return !isCommitted || s.IsIndexing() || s.GetCoverage().Height < s.options.Ledger.Tip().Height, err
+	return !isCommitted || s.IsIndexing() || s.GetCoverage().Height < s.limitHeight(s.options.Ledger.Tip().Height), err
+}
+
+func (s *Scanner) limitHeight(height uint64) uint64 {
+	if s.options.GetScanLimit != nil {
+		return min(height, s.options.GetScanLimit())
+	}
+	return height
 }
 
 // startRebuild suspends pruning, and empties the archive if the ledger copy then still has its blocks.
@@ -96,7 +103,8 @@ func (s *Scanner) scanNextBlocks(transaction *archive.Transaction) (err error) {
 		}
 	}
 	tip, height := s.options.Ledger.Tip(), transaction.Coverage.Height
-	if height >= tip.Height {
+	lastHeight := s.limitHeight(tip.Height)
+	if height >= lastHeight {
 		s.reportIncompleteOutbox(&transaction.Coverage)
 		return nil
 	}
@@ -109,7 +117,7 @@ func (s *Scanner) scanNextBlocks(transaction *archive.Transaction) (err error) {
 	if err := s.loadLostSecretRanges(); err != nil { // The ranges must reach tip.
 		return err
 	}
-	blocks, err := s.openBlocks(height+1, tip.Height)
+	blocks, err := s.openBlocks(height+1, lastHeight)
 	if err != nil {
 		return err
 	}

@@ -17,9 +17,11 @@ type change struct {
 	added, replaced []*Request
 	term            uint32
 	cancellation    *storedCancellation
-	extents         []extent // of replaced and added, once written
-	err             error
-	isDone          bool // guarded by Outbox.mutex
+	// keepsSequences marks another machine's requests. isRepair means that the change is replicated although it is empty.
+	keepsSequences, isRepair bool
+	extents                  []extent // of replaced and added, once written
+	err                      error
+	isDone                   bool // guarded by Outbox.mutex
 }
 
 // Append makes all requests durable, or none, and assigns their numbers. term becomes their Pending.Term.
@@ -101,7 +103,7 @@ func (o *Outbox) commitGroup(group []*change) {
 		next.err = o.stageChange(t, next)
 	}
 	if len(t.changes) > 0 {
-		err := o.commitChanges(t.changes, false)
+		err := o.replicateChanges(t.changes)
 		for _, next := range t.changes {
 			next.err = err
 		}
@@ -227,6 +229,9 @@ func (c *change) writeFrames(writer *frameWriter, numbers *counters) {
 		writer.writeFrame(content{Cancellation: c.cancellation})
 	}
 	for _, added := range c.added {
+		if c.keepsSequences && added.Kind.IsSubmission() {
+			numbers.Sequence = added.Sequence - 1
+		}
 		numbers.assignNumbers(added)
 	}
 	for _, stored := range slices.Concat(c.replaced, c.added) {
@@ -288,6 +293,9 @@ func (o *Outbox) FlushProgress() {
 // RepairLog makes sure that no refused change can take effect at a restart. It does no I/O
 // unless a write has failed.
 func (o *Outbox) RepairLog() error {
+	if o.hasAbandonedChange.Load() {
+		return o.commitChange(&change{isRepair: true})
+	}
 	o.mutex.Lock()
 	hasFailed := o.hasFailedWrite
 	o.mutex.Unlock()

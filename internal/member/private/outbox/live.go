@@ -21,6 +21,10 @@ type liveRequest struct {
 	hasTombstone      bool
 	isDirty           bool // listed in liveSet.dirty
 	isRemoved         bool
+	// hasOtherRecordID means that a replacement has changed the ID in the ledger.
+	hasOtherRecordID bool
+	// tombstoneID is the entry ID of a request that is no submission.
+	tombstoneID shortKey
 	// isDeferred means that one rewrite has kept the finished request for the archive.
 	isDeferred bool
 }
@@ -51,6 +55,9 @@ func (s *liveSet) storeRequest(stored *Request, span extent, term uint32) (repla
 	}
 	replacedSize = r.end - r.offset
 	r.extent, r.kind, r.recipients, r.isCancelRequested, r.hasTombstone = span, stored.Kind, stored.Recipients, stored.IsCancelRequested, stored.HasTombstone
+	if r.hasOtherRecordID = stored.RecordID != stored.ID; !r.kind.IsSubmission() && len(stored.Entries) > 0 {
+		r.tombstoneID = shortKey(stored.Entries[0].ID[:])
+	}
 	if r.progress.Outcome != OutcomeCertified { // It can be certified during the fsync of its replacement.
 		r.progress = stored.Progress
 	}

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"meridian.example/meridian/internal/member/private/branch"
 	"meridian.example/meridian/internal/storage/vfs"
@@ -45,6 +46,9 @@ type Options struct {
 	GetPosition func() branch.Position
 	// ReadFileIdentity, if not nil, is vfs.ReadFileIdentity for a file of FS.
 	ReadFileIdentity func(name string) (string, error)
+	// Replicate, if not nil, calls commit once a second machine has delta. Calls do not overlap. After an
+	// error other than ErrNotReplicated, delta can still take effect until a later call has succeeded.
+	Replicate func(delta *Delta, commit func() error) error
 }
 
 // Outbox is safe for concurrent use. Reads and UpdateProgress never wait for an fsync.
@@ -58,6 +62,8 @@ type Outbox struct {
 	legacy *legacyLog
 	// loadedPosition is that of the last commit before Open.
 	loadedPosition branch.Position
+	// hasAbandonedChange means that another machine may have a refused cancellation or outcome.
+	hasAbandonedChange atomic.Bool
 
 	// mutex guards the fields up to the next comment about ownership. It is never
 	// held during a write or an fsync.

@@ -52,6 +52,7 @@ func (r *Replica) advanceElection() error {
 		}
 	}
 	if highestEpoch > r.stored.Epoch {
+		r.wasChosenBeforeEpoch = r.isChosen
 		if err := r.enterEpoch(highestEpoch); err != nil {
 			return err
 		}
@@ -72,6 +73,8 @@ func (r *Replica) advanceElection() error {
 
 func (r *Replica) shouldCampaign() bool {
 	hasRival := r.countPeers(func(p *peer) bool { return p.status != nil && p.status.IsChosen }) > 0
+	// A machine that returns from a freeze can hear of its successor before it hears from it.
+	hasRival = hasRival || r.wasChosenBeforeEpoch && r.countPeers(hasStatus) < len(r.peers)-1
 	return r.isChosen && (!hasRival || r.options.Now() >= r.chosenTime+conflictTimeout)
 }
 
@@ -150,6 +153,7 @@ func (r *Replica) fetchFromVoters() error {
 		p.isSource = p.vote != nil && (p.vote.Slot.Position == highest.Slot.Position || highest.Trust == trustNone)
 	}
 	r.highestSlot, r.isAlone = highest.Slot, len(r.listVotes()) == 1
+	r.hasIntactVoter = slices.ContainsFunc(r.listVotes(), func(vote promise) bool { return vote.Trust > trustNone })
 	return r.fetchFromNextVoter()
 }
 

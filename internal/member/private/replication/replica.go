@@ -104,10 +104,13 @@ type Replica struct {
 	// isChosen is the argument of Tick, since chosenTime.
 	isChosen                 bool
 	chosenTime, campaignTime time.Duration
+	// wasChosenBeforeEpoch means that another machine has campaigned since isChosen became true.
+	wasChosenBeforeEpoch bool
 	// isCurrent means that this process has been a leader or a synchronized follower, so its disk is not an old one.
 	isCurrent bool
 	// isAlone means that the leader was elected without the other of two machines, and must not propose.
-	isAlone bool
+	isAlone        bool
+	hasIntactVoter bool
 	// highestSlot is the voters' while their states are merged.
 	highestSlot slot
 	// isProposing lasts from Propose to Finish. isAccepted means that a follower has stored the proposal.
@@ -150,6 +153,8 @@ type Status struct {
 	LeaderIndex int
 	// HasSecondCopy means that a proposal of the leader can be committed.
 	HasSecondCopy bool
+	// HasIntactSource means that the State is that of a leader, or includes that of an intact disk.
+	HasIntactSource bool
 	// IsAccepted means that a follower has stored the current proposal.
 	IsAccepted bool
 	// ConfirmedToken is the highest result of RequestBarrier that is passed.
@@ -170,8 +175,10 @@ func (r *Replica) GetStatus() Status {
 	}
 	if r.role == roleLeader {
 		status.LeaderIndex, status.HasSecondCopy, status.IsAccepted = r.options.Index, r.hasSynchronizedFollower(), r.isAccepted
+		status.HasIntactSource = r.hasIntactVoter
 	} else if r.isSynchronized && r.peers[r.leaderIndex].status.Role == roleLeader {
 		status.LeaderIndex, status.HasSecondCopy, status.Annotation = r.leaderIndex, true, r.annotation
+		status.HasIntactSource = true
 	}
 	return status
 }
@@ -179,7 +186,7 @@ func (r *Replica) GetStatus() Status {
 // Tick does the timed work. isChosen means that the servers accept this machine's shares.
 func (r *Replica) Tick(isChosen bool) {
 	if isChosen && !r.isChosen {
-		r.chosenTime = r.options.Now()
+		r.chosenTime, r.wasChosenBeforeEpoch = r.options.Now(), false
 	}
 	r.isChosen = isChosen
 	r.finishStep(nil)

@@ -19,6 +19,8 @@ const (
 	sessionTimeout, keepAliveInterval = 2 * time.Second, 50 * time.Millisecond
 	// retransmissionTimeout repeats the unacknowledged bytes if no later datagram has shown their loss.
 	retransmissionTimeout = 250 * time.Millisecond
+	// acknowledgmentDelay lets an answer carry the acknowledgment, which would otherwise take its instant on the link.
+	acknowledgmentDelay = 10 * time.Millisecond
 	// windowSize bounds the unacknowledged bytes that have been sent.
 	windowSize = 256 << 10
 	// maxBufferSize bounds the bytes that wait in each direction. A sender beyond it ends the session.
@@ -39,13 +41,15 @@ type Stream struct {
 	output                         []byte
 	acknowledgedOffset, sentOffset uint64
 	// isRepairing means that the gap at acknowledgedOffset has been reported before.
-	isRepairing            bool
-	sendTime, progressTime time.Duration
+	isRepairing  bool
+	progressTime time.Duration
 
 	// input holds the bytes before receivedOffset that ReadMessage has not returned.
-	input                       []byte
-	receivedOffset              uint64
-	hasGap, isAcknowledgmentDue bool
+	input          []byte
+	receivedOffset uint64
+	hasGap         bool
+	// dueTime is when the next datagram is sent even without data.
+	dueTime time.Duration
 }
 
 // NewStream returns a Stream without a session. random must be unpredictable.
@@ -56,7 +60,7 @@ func NewStream(random *rand.Rand) *Stream {
 }
 
 func (s *Stream) endSession() {
-	*s = Stream{random: s.random, localID: s.random.Uint64() | 1, sessionCount: s.sessionCount, isAcknowledgmentDue: true}
+	*s = Stream{random: s.random, localID: s.random.Uint64() | 1, sessionCount: s.sessionCount}
 }
 
 // GetSession returns a number that differs for each session, or 0 without one.
@@ -105,7 +109,7 @@ func (s *Stream) FillDatagram(buffer []byte, now time.Duration) int {
 		s.sentOffset, s.progressTime = s.acknowledgedOffset, now
 	}
 	size := copy(buffer[streamHeaderSize:], s.output[s.sentOffset-s.acknowledgedOffset:min(len(s.output), windowSize)])
-	if size == 0 && !s.isAcknowledgmentDue && now-s.sendTime < keepAliveInterval {
+	if size == 0 && now < s.dueTime {
 		return 0
 	}
 	for index, field := range [...]uint64{s.localID, s.remoteID, s.sentOffset, s.receivedOffset} {
@@ -114,7 +118,7 @@ func (s *Stream) FillDatagram(buffer []byte, now time.Duration) int {
 	if buffer[streamHeaderSize-1] = 0; s.hasGap {
 		buffer[streamHeaderSize-1] = 1
 	}
-	s.sentOffset, s.sendTime, s.isAcknowledgmentDue = s.sentOffset+uint64(size), now, false
+	s.sentOffset, s.dueTime = s.sentOffset+uint64(size), now+keepAliveInterval
 	return streamHeaderSize + size
 }
 
@@ -126,7 +130,9 @@ func (s *Stream) HandleDatagram(datagram []byte, now time.Duration) {
 	readField := func(index int) uint64 { return binary.BigEndian.Uint64(datagram[8*index:]) }
 	senderID, receiverID, offset, acknowledgedOffset := readField(0), readField(1), readField(2), readField(3)
 	if !s.isEstablished {
-		s.isAcknowledgmentDue = s.isAcknowledgmentDue || s.remoteID != senderID || receiverID == s.localID
+		if s.remoteID != senderID || receiverID == s.localID {
+			s.dueTime = now
+		}
 		if s.remoteID, s.isEstablished = senderID, receiverID == s.localID; s.isEstablished {
 			s.sessionCount++
 		}
@@ -143,9 +149,11 @@ func (s *Stream) HandleDatagram(datagram []byte, now time.Duration) {
 		s.sentOffset, s.isRepairing = s.acknowledgedOffset, true
 	}
 	data := datagram[streamHeaderSize:]
-	s.isAcknowledgmentDue = s.isAcknowledgmentDue || len(data) > 0 || offset > s.receivedOffset
+	if len(data) > 0 {
+		s.dueTime = min(s.dueTime, now+acknowledgmentDelay)
+	}
 	if offset > s.receivedOffset {
-		s.hasGap = true
+		s.hasGap, s.dueTime = true, now
 	} else if knownSize := s.receivedOffset - offset; knownSize < uint64(len(data)) && len(s.input) < maxBufferSize {
 		s.input, s.receivedOffset, s.hasGap = append(s.input, data[knownSize:]...), offset+uint64(len(data)), false
 	}

@@ -40,13 +40,18 @@ type table = map[string]client.Subscription
 // Store holds the subscriptions in one file. Every change is durable when its method returns.
 // It is safe for concurrent use.
 type Store struct {
+	// Replicate, if not nil, calls commit once a second machine has file. It is set before the first use.
+	Replicate func(file []byte, commit func() error) error
+
 	directory vfs.FS
 	// changed is signalled when a webhook may have been added, replaced or removed.
 	changed chan struct{}
 
-	mutex sync.Mutex
+	// editMutex serializes updateTable, which waits for Replicate without mutex.
+	editMutex, mutex sync.Mutex
 	// stored is nil until the file is read, and after a write with an unknown outcome.
-	stored table
+	stored  table
+	version uint64
 }
 
 // NewStore returns the store of a data directory. It reads the file at the first use.
@@ -58,13 +63,10 @@ func (s *Store) loadTable() error {
 	if s.stored != nil {
 		return nil
 	}
-	loaded := table{}
+	version, loaded := uint64(0), table{}
 	data, err := vfs.ReadFile(s.directory, datadir.SubscriptionsName)
 	if err == nil {
-		var frame framing.Frame
-		if frame, err = fileFormat.Decode(data); err == nil {
-			err = json.Unmarshal(frame.Payload, &loaded)
-		}
+		version, loaded, err = decodeFile(data)
 	}
 	if err == nil {
 		err = s.directory.Sync() // A process that ended before its sync may have renamed the file.
@@ -72,7 +74,7 @@ func (s *Store) loadTable() error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%w: file %q: %w; restore it, or delete it and subscribe again", ErrUnavailable, datadir.SubscriptionsName, err)
 	}
-	s.stored = loaded
+	s.stored, s.version = loaded, version
 	return nil
 }
 
@@ -107,29 +109,45 @@ func findSubscription(subscriptions table, name string) (client.Subscription, er
 
 // updateTable stores what edit makes of a copy of the table, unless edit fails or changes nothing.
 func (s *Store) updateTable(edit func(table) (client.Subscription, error)) (client.Subscription, error) {
+	s.editMutex.Lock()
+	defer s.editMutex.Unlock()
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if err := s.loadTable(); err != nil {
+	err := s.loadTable()
+	stored, version := s.stored, s.version+1
+	s.mutex.Unlock()
+	if err != nil {
 		return client.Subscription{}, err
 	}
-	edited := maps.Clone(s.stored)
+	edited := maps.Clone(stored)
 	result, err := edit(edited)
-	encoded := must.Get(json.Marshal(edited))
-	if err != nil || string(encoded) == string(must.Get(json.Marshal(s.stored))) {
+	file := encodeFile(version, edited)
+	if err != nil || slices.Equal(file, encodeFile(version, stored)) {
 		return result, err
 	}
-	if !maps.Equal(listWebhooks(s.stored), listWebhooks(edited)) {
+	if s.Replicate != nil {
+		return result, s.Replicate(file, func() error { return s.Merge(file) })
+	}
+	return result, s.Merge(file)
+}
+
+func encodeFile(version uint64, subscriptions table) []byte {
+	return fileFormat.Append(nil, version, must.Get(json.Marshal(subscriptions)))
+}
+
+// replaceTable stores file, which encodes version and next. The caller holds the mutex.
+func (s *Store) replaceTable(version uint64, next table, file []byte) error {
+	if !maps.Equal(listWebhooks(s.stored), listWebhooks(next)) {
 		select {
 		case s.changed <- struct{}{}:
 		default:
 		}
 	}
 	s.stored = nil
-	if err := vfs.ReplaceFile(s.directory, datadir.SubscriptionsName, fileFormat.Append(nil, 0, encoded)); err != nil {
-		return result, fmt.Errorf("store the subscriptions: %w", err)
+	if err := vfs.ReplaceFile(s.directory, datadir.SubscriptionsName, file); err != nil {
+		return fmt.Errorf("store the subscriptions: %w", err)
 	}
-	s.stored = edited
-	return result, nil
+	s.stored, s.version = next, version
+	return nil
 }
 
 func listWebhooks(subscriptions table) map[string]client.Webhook {

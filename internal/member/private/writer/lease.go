@@ -112,7 +112,7 @@ func (s *sender) checkBlocks() {
 	tip := s.view.Tip
 	for height := s.checkedHeight + 1; height <= tip.Height; height++ {
 		// Without a lease, only the last blocks matter. The first of them stands for all earlier ones.
-		isSkipping := (s.leaseEnd == 0 || s.isInterrupted()) && height+maxHeaderCount < tip.Height
+		isSkipping := (s.leaseEnd == 0 || s.isInterrupted() || s.checkedHeight == 0) && height+maxHeaderCount < tip.Height
 		if isSkipping {
 			height = tip.Height - maxHeaderCount
 		}

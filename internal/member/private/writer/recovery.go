@@ -30,13 +30,18 @@ type recovery struct {
 	reader            ownPackReader
 	// isIdle means that the recovery began without a request and without a run.
 	isIdle bool
+	// followsAttempts means that this Writer has had a term, and knows what became of its own packs.
+	followsAttempts bool
 	// isDone means that no later block has an entry of an earlier term.
 	isDone bool
 }
 
 // startRecovery reads the blocks above height. It trusts the checks of the requests that have any.
 func (s *sender) startRecovery(height, runHeight uint64) {
-	s.recovery = recovery{height: height, runHeight: runHeight, reader: newOwnPackReader(s.keys, s.roster)}
+	previous := &s.recovery
+	s.recovery = recovery{
+		height: height, runHeight: runHeight, reader: newOwnPackReader(s.keys, s.roster), isIdle: previous.isIdle, followsAttempts: previous.isDone || previous.followsAttempts,
+	}
 	s.queue.runs.setRecovering(true)
 	for _, p := range s.queue.packs {
 		p.isObsolete = true
@@ -64,7 +69,7 @@ func (s *sender) distrustChecks() {
 
 // getRecoveryEnd returns the last block that the recovery can read now.
 func (s *sender) getRecoveryEnd() uint64 {
-	height := s.store.Tip().Height
+	height := min(s.store.Tip().Height, s.GetKnownHeight())
 	if barrierHeight := s.coverage.barrierHeight.Load(); barrierHeight > 0 {
 		return min(height, barrierHeight)
 	}
@@ -155,7 +160,7 @@ func (s *sender) recoverPack(saved *ownPack) error {
 	}
 	if saved.lastLocation.Height > s.recovery.runHeight {
 		for index, order := range s.recovery.reader.readOrders(saved) {
-			s.queue.runs.recoverPosition(saved.recipients[index], order, value)
+			s.queue.runs.recoverPosition(saved.recipients[index], order, value, saved.lastLocation.Height)
 		}
 	}
 	return nil
@@ -163,7 +168,7 @@ func (s *sender) recoverPack(saved *ownPack) error {
 
 func (s *sender) finishRecovery() {
 	// An incomplete pack does not tell its records. The previous process may have sent any that has an attempt.
-	if s.term == 0 && s.recovery.reader.hasIncompletePackAbove(s.recovery.runHeight) {
+	if !s.recovery.followsAttempts && s.recovery.reader.hasIncompletePackAbove(s.recovery.runHeight) {
 		for _, r := range s.queue.listRequests(stageRecovering, stageUnchecked) {
 			if r.kind == outbox.KindSealed && r.hasAttempts {
 				s.queue.markPartlySaved(r)

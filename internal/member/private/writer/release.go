@@ -23,6 +23,9 @@ func (s *sender) loadRule(stored release.State) {
 
 // getReleaseState returns what the next process needs for the requests that this one has accepted.
 func (s *sender) getReleaseState() release.State {
+	if s.watermark != nil {
+		return s.watermark.Release
+	}
 	s.skipDowntime()
 	return s.rule.GetState()
 }

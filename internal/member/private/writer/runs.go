@@ -45,6 +45,8 @@ type run struct {
 	positions        []position
 	// isRecovering means that blocks which the recovery has yet to read may have further positions.
 	isRecovering bool
+	// height is that of the latest pack that the recovery has found.
+	height uint64
 }
 
 // runTable has the open runs by the names of their recipients.
@@ -80,7 +82,7 @@ func (t runTable) listStored() (stored []outbox.Run) {
 func (t runTable) clone() runTable {
 	cloned := make(runTable, len(t))
 	for name, r := range t {
-		cloned[name] = &run{r.id, r.firstUnsaved, slices.Clone(r.positions), r.isRecovering}
+		cloned[name] = &run{r.id, r.firstUnsaved, slices.Clone(r.positions), r.isRecovering, r.height}
 	}
 	return cloned
 }
@@ -124,7 +126,7 @@ func (t runTable) updatePosition(name string, order seal.Order, value position) 
 
 // recoverPosition records a saved pack that the recovery has found. Like the recipient, it takes a pack of
 // another run for the end of the previous one. A run that this term has opened follows all of them.
-func (t runTable) recoverPosition(name string, order seal.Order, value position) {
+func (t runTable) recoverPosition(name string, order seal.Order, value position, height uint64) {
 	r := t[name]
 	if order.Run == 0 || r != nil && !r.isRecovering {
 		return
@@ -132,7 +134,7 @@ func (t runTable) recoverPosition(name string, order seal.Order, value position)
 		r = &run{id: order.Run, isRecovering: true}
 		t[name] = r
 	}
-	if order.FirstUnsaved > r.firstUnsaved {
+	if r.height = height; order.FirstUnsaved > r.firstUnsaved {
 		r.positions, r.firstUnsaved = r.positions[min(len(r.positions), int(order.FirstUnsaved-r.firstUnsaved)):], order.FirstUnsaved
 	}
 	r.setPosition(order.Position, value)

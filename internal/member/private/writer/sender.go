@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"meridian.example/meridian/internal/member/mailbox"
@@ -26,6 +27,9 @@ type sender struct {
 	counters counters
 	// loadedSequence is the last submission of earlier processes.
 	loadedSequence uint64
+	// replica is Options.Replica, and knownHeight the result of GetKnownHeight.
+	replica     *Replica
+	knownHeight atomic.Uint64
 
 	// mutex guards the remaining fields. It is never held during an fsync.
 	mutex     sync.Mutex
@@ -56,6 +60,8 @@ type sender struct {
 	pausedHeight uint64
 	presence
 	transferLimit transferLimit
+	// watermark is the latest that a follower has applied.
+	watermark *Watermark
 
 	plan     roundPlan
 	inFlight []attempt
@@ -89,14 +95,11 @@ func (s *sender) applyView(view mailbox.View) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	hasNewRoster := view.Tip.Configuration.Hash() != s.view.Tip.Configuration.Hash() || view.Membership != s.view.Membership
-	if view.IsDuplicate || view.HasDuplicateReport {
-		s.coverage.duplicateHeight.Store(view.Tip.Height + 1)
-	}
 	if s.view = view; hasNewRoster {
 		s.queue.applyRoster(view.Tip.Configuration, view.Membership == mailbox.MembershipRevoked)
 		s.markRotatedPacks()
 	}
-	s.trackPresence()
+	s.trackRole()
 	return s.updateState()
 }
 
@@ -112,7 +115,9 @@ func (s *sender) updateState() error {
 		return ErrClosed
 	}
 	s.collectTakenOffer()
-	s.coverage.passBarrier(&s.view)
+	if !s.isFollower() {
+		s.coverage.passBarrier(&s.view)
+	}
 	err := s.followChain()
 	s.publishQueuedCount()
 	s.observeHeaders()
@@ -134,7 +139,7 @@ func (s *sender) updateState() error {
 
 // storeCursor keeps the height below the blocks that may yet become a gap.
 func (s *sender) storeCursor() {
-	height := min(s.scannedHeight, s.store.Tip().Height)
+	height := min(s.scannedHeight, s.store.Tip().Height, s.GetKnownHeight())
 	if barrierHeight := s.coverage.barrierHeight.Load(); barrierHeight > 0 {
 		height = min(height, max(barrierHeight, s.exclusiveHeight))
 	}
@@ -181,6 +186,8 @@ func (s *sender) getWaitingReason(number uint64) Reason {
 	switch {
 	case v.Membership != mailbox.MembershipActive && v.Membership != "":
 		return ReasonNotActive
+	case s.isFollower():
+		return ReasonFollower
 	case !v.IsInAttemptWindow(max(v.NextRound, v.Tip.Configuration.RoundAt(now))):
 		return ReasonPaused
 	case s.coverage.barrierHeight.Load() == 0:

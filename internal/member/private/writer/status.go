@@ -48,6 +48,7 @@ const (
 	ReasonBacklog      Reason = "backlog"
 	ReasonStoring      Reason = "storing"
 	ReasonCancelling   Reason = "cancelling"
+	ReasonFollower     Reason = "follower"
 	ReasonTransferring Reason = "transferring"
 
 	ReasonRecipientRevoked Reason = "recipient_revoked"
@@ -70,6 +71,7 @@ var waitingDetails = map[Reason]string{
 	ReasonBacklog:      "other submissions fill this member's writes of the next round",
 	ReasonTransferring: "the document's content is sent with the writes that other submissions leave, smallest document first",
 	ReasonStoring:      "it is certified, and its block has yet to reach this node's ledger copy",
+	ReasonFollower:     "another machine of the member sends it, and GET /v1/entries/{id} has that machine's reason",
 	ReasonCancelling:   "its cancellation is stored: it becomes cancelled and is not sent again, unless an earlier attempt turns out to have saved one of its entries",
 }
 

@@ -39,6 +39,7 @@ var (
 	ErrTransferTooLarge = outbox.ErrTransferTooLarge
 	ErrNotFound         = outbox.ErrNotFound
 	ErrClosed           = outbox.ErrClosed
+	ErrNotReplicated    = outbox.ErrNotReplicated
 )
 
 // ItemError is the refusal of one of the arguments of Submit.

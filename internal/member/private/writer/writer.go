@@ -55,6 +55,8 @@ type Options struct {
 	GetArchive func() *archive.Archive
 	// ReplacesWriter means that another Writer has used Mailbox, after the views' barrier.
 	ReplacesWriter bool
+	// Replica is nil for a member on one machine.
+	Replica *Replica
 	// SignalWork, if not nil, asks for another call of Advance. It must not block.
 	SignalWork func()
 	// Now returns the wall time.
@@ -118,7 +120,8 @@ func Open(o Options) (*Writer, error) {
 	migrated := &migratedReader{opener: seal.Opener{LedgerID: keys.ledgerID, Yield: gate.Wait}, roster: members, keys: keys}
 	w := &Writer{outbox: box, store: o.Store, coverage: coverage, gaps: gapScanner{outbox: box, coverage: coverage, reader: newOwnPackReader(keys, members)}, getTime: o.Now, signalWork: o.SignalWork}
 	w.loadedHeight, w.wasBehindStore = getLoadedHeight(box.GetCursor()), o.Store.FirstHeight() > coverage.stored.ReleasedHeight+1
-	w.sender = &sender{outbox: box, store: o.Store, mailbox: o.Mailbox, keys: keys, roster: members, coverage: coverage, getTime: o.Now}
+	w.sender = &sender{outbox: box, store: o.Store, mailbox: o.Mailbox, keys: keys, roster: members, coverage: coverage, getTime: o.Now, replica: o.Replica}
+	w.applyRole()
 	w.tracker = &tracker{branch: guard, outbox: box, store: o.Store, sent: sent, keys: keys, roster: members, coverage: coverage, migrated: migrated, sender: w.sender, getCurrentTip: o.GetCurrentTip}
 	w.lister = newLister(w.tracker)
 	coverage.findUpgradeTime = w.findUpgradeTime
@@ -141,6 +144,9 @@ func newOutboxOptions(o *Options, timeline ledger.Timeline, sent *sentArchive, k
 	}
 	if o.GetArchive != nil {
 		options.IsArchived = sent.hasRecord
+	}
+	if o.Replica != nil {
+		options.Replicate = o.Replica.Replicate
 	}
 	if len(keys.secrets) > 1 {
 		options.ListAlternateIDs = keys.listAlternateIDs
@@ -218,6 +224,9 @@ func (w *Writer) Close() error {
 	w.stopSending()
 	if w.outbox.GetPendingCount() == 0 { // Otherwise Outbox.Close stores the pause, without a rewrite of the log.
 		w.syncPause(0)
+		if w.replica != nil {
+			_ = w.outbox.Sync() // Without the cursor, the next Writer only reads more blocks.
+		}
 	}
 	return w.outbox.Close()
 }

@@ -1,0 +1,94 @@
+package machines
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"meridian.example/meridian/internal/testutil"
+)
+
+func TestQueueKeepsTheOrderAndDropsWhatDoesNotFit(t *testing.T) {
+	var queue Queue
+	var datagram Datagram
+	for range 3 {
+		queue.Push(&Datagram{})
+		for size := range uint16(queueLength + 5) {
+			queue.Push(&Datagram{Size: size + 1})
+		}
+		for size := range uint16(queueLength) {
+			queue.Pop(&datagram)
+			testutil.RequireEqual(t, "size", datagram.Size, size+1)
+		}
+		queue.Pop(&datagram)
+		testutil.RequireEqual(t, "datagram of an empty queue", datagram, Datagram{})
+	}
+}
+
+// scene runs machines of which the latest to preempt is chosen.
+type scene struct {
+	count, chosen int
+	isDown        [MaxCount]bool
+	lacksServers  [MaxCount]bool
+	isCut         func(a, b int) bool
+}
+
+// listPreemptions applies fault after 20 s, and returns the machines that preempt and their delays.
+func (s scene) listPreemptions(fault func(*scene)) string {
+	const faultTime, step = 20 * time.Second, 50 * time.Millisecond
+	var rules [MaxCount]Succession
+	var peers [MaxCount][MaxCount]Peer
+	var events []string
+	for index := range s.count {
+		rules[index] = Succession{Index: index, Count: s.count}
+	}
+	for now := step; now < 2*time.Minute; now += step {
+		if now == faultTime {
+			fault(&s)
+		}
+		for index := range s.count {
+			own := FlagReachesServers
+			if s.isDown[index] {
+				continue
+			} else if s.lacksServers[index] {
+				own = 0
+			} else if index == s.chosen {
+				own |= FlagChosen
+			}
+			flags, shouldPreempt := rules[index].Update(now, own, &peers[index])
+			if shouldPreempt {
+				s.chosen, events = index, append(events, fmt.Sprintf("%d after %v", index, (now-faultTime).Round(500*time.Millisecond)))
+			}
+			for other := range s.count {
+				if other != index && (s.isCut == nil || !s.isCut(min(index, other), max(index, other))) {
+					peers[other][index] = Peer{flags, now}
+				}
+			}
+		}
+	}
+	return fmt.Sprint(events)
+}
+
+func TestOneMachinePreemptsAndOnlyOnce(t *testing.T) {
+	isolate := func(index int) func(*scene) {
+		return func(s *scene) { s.isCut = func(a, b int) bool { return a == index || b == index } }
+	}
+	for name, c := range map[string]struct {
+		count    int
+		fault    func(*scene)
+		expected string
+	}{
+		"no fault":                     {3, func(*scene) {}, "[]"},
+		"the chosen one fails":         {3, func(s *scene) { s.isDown[0] = true }, "[1 after 500ms]"},
+		"the chosen one of two fails":  {2, func(s *scene) { s.isDown[0] = true }, "[1 after 500ms]"},
+		"a follower fails":             {3, func(s *scene) { s.isDown[1] = true }, "[]"},
+		"the chosen one is isolated":   {3, isolate(0), "[1 after 500ms]"},
+		"a follower is isolated":       {3, isolate(1), "[]"},
+		"two are separated":            {2, isolate(0), "[1 after 500ms]"},
+		"one link is cut":              {3, func(s *scene) { s.isCut = func(a, b int) bool { return a == 0 && b == 1 } }, "[]"},
+		"the chosen one lacks servers": {3, func(s *scene) { s.lacksServers[0] = true }, "[1 after 1.5s]"},
+		"the next one lacks servers":   {3, func(s *scene) { s.isDown[0], s.lacksServers[1] = true, true }, "[2 after 500ms]"},
+	} {
+		testutil.RequireEqual(t, name, scene{count: c.count}.listPreemptions(c.fault), c.expected)
+	}
+}

@@ -1,0 +1,152 @@
+// Package machines follows "Several machines" of docs/members.md on real processes, under load and faults.
+package machines
+
+import (
+	"context"
+	"flag"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/config"
+	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/testutil"
+	"meridian.example/meridian/internal/tools/devnet"
+)
+
+const (
+	machineCount = 3
+	// hangTimeout only ends a step that makes no progress.
+	hangTimeout = 2 * time.Minute
+)
+
+var (
+	roundDuration  = flag.Duration("round", 500*time.Millisecond, "duration of a round")
+	executableFlag = flag.String("executable", "", "the meridian program, if it is built already")
+)
+
+// memberTest has a cluster whose member 0 has three machines. Member 1 is its counterparty.
+type memberTest struct {
+	testing.TB
+	*devnet.Cluster
+	// isIsolated[i] drops the datagrams from and to machine i.
+	isIsolated [machineCount]atomic.Bool
+	// addresses[i] is the setting machines of machine i.
+	addresses [machineCount][]string
+}
+
+// newMemberTest starts no process.
+func newMemberTest(t testing.TB) *memberTest {
+	executable := *executableFlag
+	if executable == "" {
+		executable = testutil.BuildExecutable(t)
+	}
+	shape := devnet.DefaultShape()
+	shape.MemberCount, shape.MachineCount, shape.Parameters = 3, machineCount, shape.Parameters.WithRoundDuration(*roundDuration)
+	m := &memberTest{TB: t, Cluster: must.Get(devnet.Open(t.TempDir(), devnet.Options{Shape: shape, Executable: executable}))}
+	t.Cleanup(func() {
+		testutil.RequireSuccess(t, m.Close())
+		for _, machine := range m.Machines {
+			if testutil.CheckNoCrash(t, machine.LogFile); t.Failed() {
+				t.Logf("%s:\n%s", machine.Name, testutil.ReadFile(t, machine.LogFile))
+			}
+		}
+	})
+	for index := range m.addresses {
+		m.addresses[index] = slices.Clone(m.Addresses.MachineLinks)
+	}
+	return m
+}
+
+// insertRelays makes the machines reach each other through sockets of the test.
+func (m *memberTest) insertRelays() {
+	for from := range machineCount {
+		for to := range machineCount {
+			if from == to {
+				continue
+			}
+			relay, destination := must.Get(net.ListenPacket("udp", "127.0.0.1:0")), must.Get(net.ResolveUDPAddr("udp", m.Addresses.MachineLinks[to]))
+			m.Cleanup(func() { relay.Close() })
+			m.addresses[from][to] = relay.LocalAddr().String()
+			go func() {
+				buffer := make([]byte, 2048)
+				for size, _, err := relay.ReadFrom(buffer); err == nil; size, _, err = relay.ReadFrom(buffer) {
+					if !m.isIsolated[from].Load() && !m.isIsolated[to].Load() {
+						_, _ = relay.WriteTo(buffer[:size], destination) // The machine may be down.
+					}
+				}
+			}()
+		}
+	}
+}
+
+func (m *memberTest) editSettings(index int, edit func(*config.MemberSettings)) {
+	settings := must.Get(config.LoadMemberSettings(m.Machines[index].SettingsFile))
+	edit(settings)
+	m.requireSuccess(config.SaveSettings(m.Machines[index].SettingsFile, settings))
+}
+
+// setMachineCount writes the settings of the first count machines.
+func (m *memberTest) setMachineCount(count int) {
+	for index := range count {
+		m.editSettings(index, func(s *config.MemberSettings) {
+			if s.Machines, s.MachineIndex = m.addresses[index][:count], &index; count == 1 {
+				s.Machines = nil
+			}
+		})
+	}
+}
+
+func (m *memberTest) requireSuccess(err error) {
+	m.Helper()
+	testutil.RequireSuccess(m, err)
+}
+
+func (m *memberTest) waitUntil(description string, condition func(context.Context) bool) {
+	m.Helper()
+	ctx, cancel := context.WithTimeout(m.Context(), hangTimeout)
+	defer cancel()
+	if err := m.ListProcesses().WaitUntil(ctx, func() bool { return condition(ctx) }); err != nil {
+		m.Fatalf("wait until %s: %v", description, err)
+	}
+}
+
+// waitForRoles returns the leader, once the first count machines have one and the others follow it.
+func (m *memberTest) waitForRoles(count int) (leaderIndex int) {
+	m.Helper()
+	m.waitUntil("one machine leads and the others follow", func(ctx context.Context) bool {
+		counts := map[client.Role]int{}
+		for index, machine := range m.Machines[:count] {
+			role := machine.GetRole(ctx)
+			if counts[role]++; role == client.RoleLeader {
+				leaderIndex = index
+			}
+		}
+		return counts[client.RoleLeader] == 1 && counts[client.RoleFollower] == count-1
+	})
+	return leaderIndex
+}
+
+// copyDisk returns a copy of the data directory of a stopped machine.
+func (m *memberTest) copyDisk(index int) string {
+	path := filepath.Join(m.TempDir(), "data")
+	m.requireSuccess(os.CopyFS(path, os.DirFS(m.Machines[index].DataDirectory)))
+	return path
+}
+
+// replaceDisk restarts a machine with the directory at path, or with an empty one.
+func (m *memberTest) replaceDisk(index int, path string) {
+	machine := m.Machines[index]
+	m.requireSuccess(machine.KillWithChildren())
+	m.requireSuccess(os.RemoveAll(machine.DataDirectory))
+	if path != "" {
+		m.requireSuccess(os.Chmod(path, 0o700))
+		m.requireSuccess(os.Rename(path, machine.DataDirectory))
+	}
+	m.requireSuccess(machine.Start())
+}
