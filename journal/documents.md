@@ -65,6 +65,7 @@ The limit is 267 entries at 8 a second and one block, 34.4 s. Runs are `meridian
 The estimate first ignored compression, and gave 21 minutes for a share that proceeded at the pace of 4. It now compresses each chunk with DEFLATE at its fastest level.
 
 What stands in the way: a record of 1 KB that does not compress has two entries, and shows. A list takes every spare write, and so has the same leak without this margin. Only a separate allowance for transfers would close it, and every member would pay for that in every round.
+Commits 63ce2a89 and e61d078c give lists the same margin. The history keeps them without their changes, because the fault checker's rule `overheld` still expects the whole allowance.
 The estimate subtracts the author's recent single records, but ignores a list that is ahead.
 
 Documents change no packet, since they only fill writes that are sent anyway. As a check of their processor and disk load, I ran the short wire test once with half of its workloads uploading and cancelling 4 MiB in a loop:

@@ -155,6 +155,22 @@ A far machine lost half of its cores in that run too, and no longer delayed the 
 
 Members now close their gaps, idle replicas sum the tables, and a late list demotes nobody. Only the full size shows what that gains. This time a members' machine has 80 processes instead of 100, so that fewer of them saturate.
 
+Commit 494b5e9b, one run of 45 s. Other tenants took up to 1.7 cores of a server, and 3.8 of a members' machine. **The p50 was 1.39 s and the p99 3.59 s,** against limits of 0.81 s near and 1.03 s far.
+Near members had 3.54 s, far ones 3.70 s, and the busiest author 4.10 s. Nine entries in ten took under 1.73 s. All 9,023 reported entries were saved once and in order, with two void rounds.
+
+The benchmark's check failed all the same. The machine with the most stolen time had not finished 45 s after the load, and we ended it, so 80 members and their 64 entries have no result. If those
+were the slowest, the p99 is 4.1 s. 873 members had not reached the final block when the run ended; the servers stopped 15 s after the load.
+
+| Phase, ms | Half | 90% | Last | Computing, sending, stolen, waiting, % | Why the last was last |
+| --- | ---: | ---: | ---: | --- | --- |
+| Collect | 42 | 104 | 212 | 15, 25, 4, 56 | Stolen time in 42 of 89 rounds |
+| Audit | 256 | 279 | 279 | 15, 27, 4, 54 | The slowest worker, and one aggregator |
+| Select and combine | 456 | 469 | 469 | 15, 28, 4, 53 | That aggregator, in 68 to 82 rounds. Its host took 1.7 of its 4 cores |
+| Order, decrypt, certify | 564 | 581 | 636 | 20, 28, 4, 48 | The same |
+| Deliver | 927 | 1,149 | 3,359 | 16, 28, 4, 52 | Stolen time of a members' machine |
+
+A server's process took 0.72 cores on average, and a real idle member 6.1% of a core. Aggregators changed 5 times instead of 18, and members changed their worker 4,145 times instead of 19,704. There were 17 ejections.
+
 ## What stands in the way
 
 1. **The links.** Three quarters of a healthy round is the fan-out at the link rate. With one server of a group lost, the others are 90% full, rounds overlap, and every server message queues.
@@ -162,4 +178,5 @@ Members now close their gaps, idle replicas sum the tables, and a late list demo
 2. **The busiest author's missed rounds.** In the second run its machine lost 2.9 cores, and it made 56 of the slowest 71 entries. It posts 4.3 records a second and has 8 writes, so a backlog of three rounds takes four more to drain.
    Without that author the p99 was 3.5 s.
 3. **Ejections without a fault.** The second run had three: two while the members started, and one during the load. A capped server was also readmitted once while it was still capped.
-4. The world load has not run since its three faults were addressed.
+4. **At the world load, the slowest machine.** Half of the workers have collected at 42 ms, but the candidate comes at 469 ms. Every round waits for the slowest of 75 workers twice, and the election kept the
+   noisiest server as an aggregator. A round thus outlasts its 500 ms, and the slowest 1% of the entries wait 2.6 s for the round that saves them.

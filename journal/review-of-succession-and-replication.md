@@ -23,10 +23,10 @@ A fix must change the entry or hold it back, and a public entry's payload cannot
 
 **3. A machine that has run by itself can drop acknowledged subscriptions.** The file with the higher version wins, and nothing checks that both have one history, as `ErrDiverged` does for outboxes.
 As a follower, such a machine confirms the leader's changes and stores none. As a voter, it replaces the new leader's file, cursors included. The manual said to move only `outbox` and `sent` away, and now names the
-subscriptions too. The message of `ErrDiverged` does not. A fix needs an identity of the file's history.
+subscriptions too. So does the message of `ErrDiverged`. A fix needs an identity of the file's history.
 
 **4. Status 503 can follow a request that took effect.** A follower repeats a repeatable request whose leader has failed. If no leader follows, or the next one refuses, the answer is 503, although the first may have committed it.
-The manual said that 503 means that nothing was stored. The fix is to answer 500 once a call was lost. This was found by reading, and has no test.
+The manual said that 503 means that nothing was stored. The fix is to answer 500 once a call was lost. This was found by reading. Commit 38d060bb has that fix without a test, and is kept in the history without its changes.
 
 ## What held
 

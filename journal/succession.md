@@ -46,6 +46,7 @@ With two of five members no round succeeds, and with three they resume. No entry
 
 ## What remains
 
+- [An independent review](review-of-succession-and-replication.md) found that a replica could certify after an empty disk, which is fixed. It also found that the public entries of a replaced round recur, which is not.
 - Two published successions could split the members. Nothing but the operators prevents that.
 - A replica whose disk is older than its last signature certifies what it should refuse, as it would vote.
 - A node that has missed both a succession and a later switch of protocol needs the new release installed by hand.

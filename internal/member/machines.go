@@ -319,7 +319,7 @@ func (s *Machines) CheckReady() error {
 	case status.HasSecondCopy:
 		return nil
 	case status.Err != nil && strings.Contains(status.Err.Error(), outbox.ErrDiverged.Error()):
-		return fmt.Errorf("%w; stop the machine whose submissions are not needed, and move its directories outbox and sent away", status.Err)
+		return fmt.Errorf("%w; stop the machine whose submissions are not needed, and move its outbox, sent and subscriptions-v1 away", status.Err)
 	case status.Err != nil:
 		return fmt.Errorf("this machine cannot replicate: %w", status.Err)
 	case missing != "":
