@@ -152,13 +152,15 @@ func waitUntilDrained(t *testing.T, member *devnet.Member) error {
 	})
 }
 
+// waitUntilWritable also waits for the ledger copies. A member writes as soon as its tip is current, but
+// answers a search with 503 until it has fetched the blocks that it missed at its start.
 func (b *testbed) waitUntilWritable() {
 	ctx, cancel := context.WithTimeout(b.t.Context(), readyTimeout)
 	defer cancel()
 	for _, member := range b.Members {
 		testutil.RequireSuccess(b.t, b.ListProcesses().WaitUntil(ctx, func() bool {
 			health, err := member.Client.GetHealth(ctx)
-			return err == nil && health.IsWritable
+			return err == nil && health.IsWritable && health.IsCaughtUp
 		}))
 	}
 }
