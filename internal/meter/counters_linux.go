@@ -19,6 +19,8 @@ func readCounters() counters {
 	}
 	var allowedCores unix.CPUSet
 	if statistics, err := proc.Stat(); err == nil && unix.SchedGetaffinity(0, &allowedCores) == nil {
+		total := statistics.CPUTotal
+		c.busySeconds, c.stolenSeconds = total.User+total.Nice+total.System+total.IRQ+total.SoftIRQ, total.Steal
 		for core, times := range statistics.CPU {
 			if allowedCores.IsSet(int(core)) {
 				c.idleSeconds[core] = times.Idle + times.Iowait + times.Nice

@@ -17,6 +17,8 @@ const (
 	probeInterval = 20 * time.Millisecond
 	// maxTimerDelay is the delay of that timer on an idle machine.
 	maxTimerDelay = 5 * time.Millisecond
+	// minDemandCores keeps the few clock ticks of an idle machine from giving a high StolenPercent.
+	minDemandCores = 0.5
 )
 
 // counters are cumulative. A counter that the system does not provide is absent or 0.
@@ -24,6 +26,8 @@ type counters struct {
 	time time.Time
 	// processSeconds is the processor time of this process, and stalledSeconds the time for which it could not run.
 	processSeconds, stalledSeconds float64
+	// The machine has run for busySeconds, and waited for its hypervisor for stolenSeconds.
+	busySeconds, stolenSeconds float64
 	// idleSeconds has the cores on which the process may run. It includes work of a lower priority.
 	idleSeconds map[int64]float64
 	// interfaceBytes has both directions of every interface except loopback.
@@ -82,8 +86,10 @@ func computeUse(previous, current counters, coreCount int) protocol.ResourceUse 
 			throughput = max(throughput, float64(total-initial)/seconds)
 		}
 	}
+	stolenSeconds := max(0, current.stolenSeconds-previous.stolenSeconds)
+	demandSeconds := max(minDemandCores*seconds, stolenSeconds+max(0, current.busySeconds-previous.busySeconds))
 	return protocol.ResourceUse{
-		Throughput: uint64(throughput), CoreCount: uint32(coreCount),
+		Throughput: uint64(throughput), CoreCount: uint32(coreCount), StolenPercent: uint8(100 * stolenSeconds / demandSeconds),
 		BusyMillicores: uint32(math.Round(1000 * (float64(coreCount) - max(0, spareSeconds)/seconds))), StalledPercent: uint8(100 * stalledSeconds / seconds),
 	}
 }

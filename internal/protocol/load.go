@@ -24,10 +24,12 @@ type ResourceUse struct {
 	BusyMillicores uint32 `json:"busy_millicores"`
 	// StalledPercent is the share of the time in which the process could not run.
 	StalledPercent uint8 `json:"stalled_percent"`
+	// StolenPercent is the share of the machine's demand for processor time that its hypervisor withheld.
+	StolenPercent uint8 `json:"stolen_percent"`
 }
 
-// ServerLoad is what a server reports about its resources. Only diagnoses and forecasts read it,
-// and no field depends on what members write.
+// ServerLoad is what a server reports about its resources, for elections, diagnoses and
+// forecasts. No field depends on what members write.
 type ServerLoad struct {
 	_ struct{} `cbor:",toarray"`
 	ResourceUse

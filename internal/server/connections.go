@@ -125,6 +125,12 @@ func (c *inboundConnections) remove(in *inbound) {
 	}
 }
 
+func (c *inboundConnections) isConnected(key ledger.PublicKey) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.byKey[key]) > 0
+}
+
 // closeUnauthorized ends the connections of keys that configuration has dropped.
 func (c *inboundConnections) closeUnauthorized(configuration *ledger.Configuration) {
 	if c.checkedSequence == configuration.Sequence {

@@ -61,12 +61,12 @@ func (s *Server) updateDiagnostics(now time.Duration) {
 		d.startTime = now
 	}
 	s.measureLoad(now)
+	s.detector.SetLoad(d.load)
 	if now < d.nextReportTime {
 		return
 	}
 	d.nextReportTime = now + reportInterval
 	reports := []Report{s.buildReport(s.identity.Self)}
-	reports[0].Load = new(d.load)
 	for _, l := range s.links {
 		reports = append(reports, s.checkPeer(l, now))
 	}

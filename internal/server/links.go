@@ -145,6 +145,16 @@ func (s *Server) closeObsoleteLinks(now time.Duration) {
 	}
 }
 
+// detectExits finds the peers whose processes have ended: their kernels have closed the connections
+// of both directions, and refused a new one.
+func (s *Server) detectExits() {
+	for _, l := range s.links {
+		if l.failure != nil && l.outbound.closeCause.Load() != nil && !s.inbound.isConnected(l.peer.PublicKey) {
+			s.detector.RecordExit(l.peer.PublicKey)
+		}
+	}
+}
+
 // maintainLinks dials where needed and sends every peer a heartbeat.
 func (s *Server) maintainLinks(now time.Duration) {
 	s.updateDiagnostics(now)
@@ -162,8 +172,6 @@ func (s *Server) maintainLinks(now time.Duration) {
 			l.outbound, l.dialTime, l.liveTime = &outbound{}, now, now
 			l.outbound.connection = s.options.Host.Dial(node.Endpoint{Address: l.peer.Address, LocalKey: s.identity.Key, RemoteKey: l.peer.PublicKey, IsUrgent: true}, l.outbound)
 		}
-		heartbeat := s.detector.BuildHeartbeat(l.peer.PublicKey)
-		heartbeat.Load = s.diagnostics.load
-		s.send(&protocol.Message{Heartbeat: heartbeat}, l.id)
+		s.send(&protocol.Message{Heartbeat: s.detector.BuildHeartbeat(l.peer.PublicKey)}, l.id)
 	}
 }

@@ -86,6 +86,12 @@ func computeLinkLag(backlog worker.Backlog, toleratedSlowDivisor int, roundDurat
 	return roundDuration * time.Duration(max(0, excessCount)) / time.Duration(max(1, backlog.TotalCount))
 }
 
+// hasRepresentativeMembers reports whether a server with memberCount has a quarter of the usual number. The
+// few members of another one are those that are slow themselves, and have therefore left all other workers.
+func hasRepresentativeMembers(memberCount uint32, identity *protocol.Identity) bool {
+	return 4*float64(memberCount) >= capacity.GetMemberCount(identity.Configuration, identity.Self.Group, 0)
+}
+
 // measureLag returns ServerStatus.Lag. It runs once per heartbeat.
 func (s *Server) measureLag() time.Duration {
 	m, roundDuration := &s.diagnostics.loadMonitor, s.tip.Configuration.Parameters.RoundDuration
@@ -94,6 +100,9 @@ func (s *Server) measureLag() time.Duration {
 	// Peers measure a stall themselves, and its effect on the parts of a round must not count again.
 	if s.options.Host.Now()-m.stallTime > roundDuration {
 		linkLag = max(linkLag, computeLinkLag(inbound, inboundSlowDivisor, roundDuration))
+	}
+	if !hasRepresentativeMembers(m.load.MemberCount, s.identity) {
+		linkLag = 0
 	}
 	m.wasLinkSlow = m.wasLinkSlow || linkLag > 0 || s.hasJoinedRounds && s.detector.GetGroupsWithoutQuorum()>>s.identity.Self.Group&1 != 0
 	return max(linkLag, m.computeLag)

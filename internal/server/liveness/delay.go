@@ -138,7 +138,14 @@ func (d *Detector) SetOverload(hasBacklog, isSaturated bool) {
 // isLive extends the timeout of p while members' parts fill the link, which then drops heartbeats too.
 func (d *Detector) isLive(p *peer) bool {
 	now := d.source.Now()
-	return now < p.liveUntil || d.hasBacklog && p.liveUntil > 0 && now < p.liveUntil+backlogTimeout
+	return now < p.liveUntil || d.hasBacklog && p.liveUntil > 0 && !p.hasExited && now < p.liveUntil+backlogTimeout
+}
+
+// RecordExit ends the liveness of the server that has key as its key, without waiting for the timeout.
+func (d *Detector) RecordExit(key ledger.PublicKey) {
+	if p := d.peers[key]; p != nil {
+		p.liveUntil, p.hasExited = min(p.liveUntil, d.source.Now()), true
+	}
 }
 
 // getFailureTimeout keeps a slow network from costing the quorum.
@@ -172,8 +179,14 @@ func (d *Detector) GetEchoTime(id ledger.ServerID) time.Duration {
 	return 0
 }
 
-// GetLoad returns the load in a recent heartbeat of the peer id.
+// SetLoad sets what this server reports about its resources.
+func (d *Detector) SetLoad(load protocol.ServerLoad) { d.ownLoad = load }
+
+// GetLoad returns the load of server id, if that is this one or has sent a recent heartbeat.
 func (d *Detector) GetLoad(id ledger.ServerID) (load protocol.ServerLoad, isKnown bool) {
+	if id == d.identity.Self {
+		return d.ownLoad, true
+	}
 	if p := d.findPeer(id); p != nil && d.source.Now()-p.receiveTime < loadLifetime {
 		return p.latest.Load, true
 	}

@@ -34,6 +34,7 @@ type Detector struct {
 	incarnation uint64
 	identity    *protocol.Identity
 	ownStatus   protocol.ServerStatus
+	ownLoad     protocol.ServerLoad
 	// statusTime is when ownStatus was set.
 	statusTime time.Duration
 	// stepTime is that of the latest DiscountStall.
@@ -52,6 +53,8 @@ type peer struct {
 	// liveUntil moves only when the echo advances, which shows that the link
 	// works in both directions, whatever its round-trip time.
 	liveUntil time.Duration
+	// hasExited is true from RecordExit until the next heartbeat.
+	hasExited bool
 	bounds    clock.Bounds
 	delay     pathDelay
 }
@@ -85,6 +88,7 @@ func (d *Detector) BuildHeartbeat(recipient ledger.PublicKey) *protocol.Heartbea
 		Sent:       protocol.Timestamp{Incarnation: d.incarnation, Time: now},
 		LedgerTime: d.clock.Now().UnixNano(),
 		Status:     d.ownStatus,
+		Load:       d.ownLoad,
 	}
 	if p := d.peers[recipient]; p != nil {
 		heartbeat.Echo, heartbeat.EchoDelay = p.latest.Sent, now-p.receiveTime
@@ -110,7 +114,7 @@ func (d *Detector) HandleHeartbeat(sender ledger.PublicKey, heartbeat *protocol.
 	if heartbeat.Sent.Incarnation != p.latest.Sent.Incarnation {
 		p.startTime = now
 	}
-	p.latest, p.receiveTime = *heartbeat, now
+	p.latest, p.receiveTime, p.hasExited = *heartbeat, now, false
 }
 
 // GetStartTime returns the monotonic time of the first heartbeat from the current process

@@ -31,6 +31,8 @@ const (
 	// An ejected server must measure well for its probation. That is usually long,
 	// because a server without members measures well whatever its capacity.
 	shortProbation, minProbation = 8 * time.Second, time.Minute
+	// minSaturationDuration exceeds the time in which links deliver the backlog of a failover.
+	minSaturationDuration = 4 * time.Second
 	// maxProbationLevel is the number of times that a probation can double.
 	maxProbationLevel = 4
 	// probationMemory is the multiple of its probation within which another ejection of a server doubles it.
@@ -84,6 +86,8 @@ type healthRecord struct {
 	// one at which it was delayed enough to miss a round.
 	downTime, delayTime time.Duration
 	excess              time.Duration
+	// noise is the mean of the server's StolenPercent.
+	noise float64
 	// badTime is that of the latest bad measurement. Its probation has doubled level times.
 	badTime time.Duration
 	level   int
@@ -124,6 +128,8 @@ type healthMonitor struct {
 	detector *Detector
 	// records is keyed by public key, which outlasts a change of configuration.
 	records map[ledger.PublicKey]*healthRecord
+	// headroomTime is the latest monotonic time at which most servers were not saturated.
+	headroomTime time.Duration
 }
 
 func (m *healthMonitor) listServers() []ledger.ServerID {
@@ -146,7 +152,10 @@ func (m *healthMonitor) measureServers(isRoundOverdue bool) {
 	typical, isOverloaded := m.updateTypicalSample()
 	typicalPeak, typicalThroughput := d.GetTypicalDelay(), m.getTypicalThroughput()
 	serverCount := float64(len(m.listServers()))
-	ejected, isSaturated := m.selectEjected(), !m.hasHeadroom(1)
+	if m.hasHeadroom(1) {
+		m.headroomTime = now
+	}
+	ejected, isSaturated, typicalNoise := m.selectEjected(), now-m.headroomTime >= minSaturationDuration, m.measureNoise()
 	// A slow server can also take the place of one that has measured well since its ejection.
 	hasSpare := len(ejected) < m.countSpareServers() && m.hasHeadroom(serverCount/(serverCount-1)) ||
 		slices.ContainsFunc(ejected, func(id ledger.ServerID) bool {
@@ -182,6 +191,9 @@ func (m *healthMonitor) measureServers(isRoundOverdue bool) {
 			}
 		default:
 			r.excess = max(0, r.excess+computeSample(delay, status.Lag)-allowance)
+			if now < r.getProbationEnd() && r.noise > 2*typicalNoise+probationNoise && !isSaturated {
+				r.badTime = now
+			}
 			if r.excess >= spareFactor*excessLimit || r.excess >= excessLimit && (hasSpare || now < r.getProbationEnd()) {
 				r.excess = minExcess / 2
 				r.startProbation(now)

@@ -83,11 +83,12 @@ func (d *Detector) countTrust(candidate ledger.ServerID) (trustCount int) {
 }
 
 // Elector casts one replica's votes: which servers of its group to eject (ejection.go), which replicas
-// it trusts to aggregate (faults.go), and which of them does.
+// it trusts to aggregate (faults.go, noise.go), and which of them does.
 type Elector struct {
 	detector *Detector
 	health   healthMonitor
 	faultMonitor
+	noiseMonitor
 	nomination protocol.Nomination
 	// hasDecided is true once this process has seen a candidate decided. Until then no aggregator is the incumbent.
 	hasDecided bool
@@ -100,7 +101,7 @@ type Elector struct {
 
 // NewElector returns an elector that trusts every ready replica.
 func NewElector(detector *Detector) *Elector {
-	return &Elector{detector: detector, health: healthMonitor{detector, map[ledger.PublicKey]*healthRecord{}}}
+	return &Elector{detector: detector, health: healthMonitor{detector: detector, records: map[ledger.PublicKey]*healthRecord{}}}
 }
 
 // Configure follows Detector.Configure. Measurements of the servers that remain stay valid, and rounds' numbers may not.
@@ -224,5 +225,5 @@ func (e *Elector) getTrustedReplicas() uint8 {
 			trusted &^= excluded
 		}
 	}
-	return trusted
+	return e.excludeNoisyReplicas(trusted)
 }

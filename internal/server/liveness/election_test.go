@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -76,6 +77,7 @@ func (n *testNetwork) stepReplica(r *testReplica) {
 	r.detector.DiscountStall()
 	missingGroups := r.detector.GetGroupsWithoutQuorum()
 	r.detector.SetStatus(protocol.ServerStatus{IsReady: missingGroups == 0, GroupsWithoutQuorum: missingGroups, Lag: r.lag, ListDelay: r.listDelay})
+	r.detector.SetLoad(r.load)
 	r.CastVotes()
 	for _, deliver := range r.inbox {
 		deliver()
@@ -83,7 +85,6 @@ func (n *testNetwork) stepReplica(r *testReplica) {
 	r.inbox = nil
 	for _, other := range n.replicas {
 		heartbeat := r.detector.BuildHeartbeat(other.key)
-		heartbeat.Load = r.load
 		switch deliver := func() { other.detector.HandleHeartbeat(r.key, heartbeat) }; {
 		case other == r || other.isDown:
 		case other.isFrozen || len(other.inbox) > 0:
@@ -168,6 +169,101 @@ func TestFrozenAggregatorKeepsOnlyTheRoundWhoseKeysAreFixed(t *testing.T) {
 		if n.runFor(HeartbeatInterval); step >= 5 {
 			testutil.RequireEqual(t, "aggregators of the fixed round and the next", [2]uint8{n.getAggregator(round), n.getAggregator(round + 1)}, [2]uint8{0, 1})
 		}
+	}
+}
+
+// setStolenPercents gives the replicas of group 0 the StolenPercent of their index.
+func (n *testNetwork) setStolenPercents(percents ...uint8) {
+	for index, percent := range percents {
+		n.getReplica(0, uint8(index)).load.StolenPercent = percent
+	}
+}
+
+func TestNoisyAggregatorHandsOverToAQuietReplicaOnceAMinute(t *testing.T) {
+	n := newTestNetwork()
+	n.setStolenPercents(60, 40, 1, 0, 2)
+	for startTime := n.host.Elapsed; n.getAggregator(distantRound) == 0 && n.host.Elapsed-startTime < 10*time.Second; {
+		n.runFor(HeartbeatInterval)
+	}
+	testutil.RequireEqual(t, "aggregators of the current round and later", [2]uint8{n.getAggregator(n.getRound()), n.getAggregator(distantRound)}, [2]uint8{0, 2})
+	n.setStolenPercents(60, 40, 60, 0, 2)
+	n.runFor(minTermDuration - time.Second)
+	testutil.RequireEqual(t, "aggregator at the end of its least term", n.getAggregator(distantRound), 2)
+	n.runFor(2 * time.Second)
+	testutil.RequireEqual(t, "aggregator after its least term", n.getAggregator(distantRound), 3)
+	testutil.RequireEqual(t, "ejected servers", n.getObserver().GetEjectedServers(), protocol.ServerSet{})
+}
+
+func TestAggregatorStaysWithoutAMuchBetterPeer(t *testing.T) {
+	for _, percents := range [][]uint8{{14, 0, 0, 0, 0}, {60, 30, 25, 40, 50}} {
+		n := newTestNetwork()
+		n.setStolenPercents(percents...)
+		n.runFor(2 * minTermDuration)
+		testutil.RequireEqual(t, fmt.Sprint("aggregator with StolenPercent ", percents), n.getAggregator(distantRound), 0)
+	}
+}
+
+func TestQuietReplicaSucceedsAnAggregatorThatHasExited(t *testing.T) {
+	n := newTestNetwork()
+	n.setStolenPercents(0, 40, 25, 10, 12)
+	n.runFor(time.Minute)
+	n.getReplica(0, 0).isDown = true
+	n.getObserver().RecordExit(n.getReplica(0, 0).key)
+	testutil.RequireEqual(t, "aggregator before the failure timeout", n.getAggregator(distantRound), 3)
+}
+
+func TestEjectedServerReturnsOnlyFromAQuietHost(t *testing.T) {
+	n := newTestNetwork()
+	noisy := n.getReplica(0, 3)
+	noisy.lag, noisy.load.StolenPercent = time.Second, 60
+	n.runFor(time.Second)
+	noisy.lag = 0
+	n.runFor(2 * minProbation)
+	testutil.RequireEqual(t, "IsEjected on a noisy host", n.getObserver().IsEjected(noisy.id), true)
+	noisy.load.StolenPercent = 0
+	n.runFor(minProbation + 2*noiseDuration)
+	testutil.RequireEqual(t, "IsEjected on a quiet host", n.getObserver().IsEjected(noisy.id), false)
+}
+
+func TestOnlyLastingSaturationShortensAProbation(t *testing.T) {
+	for duration, expected := range map[time.Duration]bool{2 * time.Second: true, 5 * time.Second: false} {
+		n := newTestNetwork()
+		slow := n.getReplica(0, 3)
+		slow.lag = time.Second
+		n.runFor(time.Second)
+		slow.lag = 0
+		n.runFor(shortProbation)
+		for _, r := range n.replicas {
+			r.load.Throughput, r.load.LinkRate = 95, 100
+		}
+		n.runFor(duration)
+		testutil.RequireEqual(t, "IsEjected after full links for "+duration.String(), n.getObserver().IsEjected(slow.id), expected)
+	}
+}
+
+func TestOnlyAFirstDemotionForVoidRoundsIsShort(t *testing.T) {
+	for name, test := range map[string]struct {
+		table        ledger.TableState
+		delay        time.Duration
+		wasSuspected uint8
+		expected     uint8
+	}{
+		"void rounds":          {ledger.TableDecoded, 0, 0, 0},
+		"repeated void rounds": {ledger.TableDecoded, 0, 1, 1},
+		"damaged tables":       {ledger.TableDamaged, 200 * time.Millisecond, 0, 1},
+	} {
+		n := newTestNetwork()
+		voter := n.getReplica(0, 4)
+		voter.suspected = test.wasSuspected
+		for count := 0; voter.demoted == 0 && count < 10; count++ {
+			n.runRound(test.delay, test.table)
+		}
+		testutil.RequireEqual(t, "demoted replicas after "+name, voter.demoted, 1)
+		for range shortDemotionRounds + 2 {
+			n.runRound(200*time.Millisecond, ledger.TableDecoded)
+		}
+		testutil.RequireEqual(t, "demoted replicas long after "+name, voter.demoted, test.expected)
+		testutil.RequireEqual(t, "aggregator long after "+name, n.getAggregator(distantRound), 1)
 	}
 }
 

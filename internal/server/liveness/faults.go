@@ -18,8 +18,9 @@ const (
 	minExcusingDelay = 150 * time.Millisecond
 	// faultWindowRounds is the number of used rounds within which two faults demote an aggregator.
 	faultWindowRounds = 10
-	// demotionRounds is the number of used rounds for which demotions last after the latest one.
-	demotionRounds = 3600
+	// demotionRounds is the number of used rounds for which demotions last after the latest one. A replica's first
+	// one for rounds without a block lasts shortDemotionRounds, because all three groups demote for one group's fault.
+	demotionRounds, shortDemotionRounds = 3600, 30
 	// reconnectionDuration is the time in which a server that has become ready, and so reaches
 	// a quorum, has also replaced its dead connections to all other peers. The members of an
 	// ejected server leave it within the same time.
@@ -29,8 +30,9 @@ const (
 // faultMonitor is the state by which an Elector demotes an aggregator that measures well, but damages
 // tables, omits workers, or voids or delays the rounds in which it cannot exclude a member.
 type faultMonitor struct {
-	// demoted has bit i set if replica i is demoted.
-	demoted uint8
+	// demoted has bit i set if replica i is demoted, and lasting if that outlasts shortDemotionRounds.
+	// suspected has the replicas whose next demotion does.
+	demoted, lasting, suspected uint8
 	// roundCount counts the calls of EndRound. faultCount and demotionCount are its values, plus
 	// one, at the latest fault and demotion, or 0.
 	roundCount, faultCount, demotionCount uint64
@@ -93,7 +95,10 @@ func (e *Elector) EndRound(round uint64, lacksMembers bool) {
 	d := e.detector
 	e.roundCount, e.endedRound = e.roundCount+1, round
 	if e.roundCount > e.demotionCount+demotionRounds {
-		e.demoted = 0
+		e.lasting, e.suspected = 0, 0
+	}
+	if e.roundCount > e.demotionCount+shortDemotionRounds {
+		e.demoted &= e.lasting
 	}
 	aggregator, isElected := d.GetAggregator(d.identity.Self.Group, round)
 	if !isElected || !d.ownStatus.IsReady {
@@ -131,7 +136,7 @@ func (e *Elector) forgetRounds() {
 }
 
 func (e *Elector) demoteReplica(index uint8) {
-	e.demoted |= 1 << index
+	e.demoted, e.lasting, e.suspected = e.demoted|1<<index, e.lasting|e.suspected&(1<<index), e.suspected|1<<index
 	if e.selectReplicas(e.detector.IsReady)&^e.demoted == 0 {
 		e.demoted = 1 << index
 	}
@@ -176,7 +181,11 @@ func (e *Elector) CheckCandidate(candidate *protocol.Candidate) (omitted []ledge
 	} else if round > e.endedRound {
 		e.usualDuration += (age - e.usualDuration) / 8
 	}
-	if (len(omitted) > 0 || followsVoidRound || candidate.Table == ledger.TableDamaged) && e.recordFault() {
+	isDeviation := len(omitted) > 0 || candidate.Table == ledger.TableDamaged
+	if isDeviation {
+		e.suspected |= 1 << candidate.Aggregators[group]
+	}
+	if (isDeviation || followsVoidRound) && e.recordFault() {
 		return omitted
 	}
 	return nil
