@@ -92,6 +92,7 @@ func newBenchMembersCommand() *cobra.Command {
 		return err
 	})
 	flags.StringVar(&options.StartFile, "start-file", "", "wait until this file holds the start time as a JSON string")
+	flags.DurationVar(&options.FinishTimeout, "finish-timeout", 0, "stop waiting this long after the load, and write the result within 20s more (default: wait while entries are being saved)")
 	command.MarkFlagsOneRequired("start-time", "start-file")
 	command.MarkFlagsMutuallyExclusive("start-time", "start-file")
 	setBenchAction(command, func(setup *bench.Setup, _ []string) error { return bench.RunMembers(command.Context(), setup, options) })
@@ -115,10 +116,13 @@ func newBenchReportCommand() *cobra.Command {
 		Args:  cobra.MinimumNArgs(1),
 	}
 	output := addBenchOutputFlags(command)
+	var window bench.Window
+	command.Flags().DurationVar(&window.From, "from", 0, "offset in the load from which latencies and phases count; the check covers the whole run")
+	command.Flags().DurationVar(&window.Until, "until", 0, "offset in the load until which they count (default: its end)")
 	command.Flags().DurationVar(&output.distances.MemberRoundTrip, "member-round-trip", 0, "round trip between a member and a server, for the limit")
 	command.Flags().DurationVar(&output.distances.ServerRoundTrip, "server-round-trip", 0, "round trip between two servers, for the limit")
 	setBenchAction(command, func(setup *bench.Setup, paths []string) error {
-		report, err := bench.ComputeReport(setup, paths)
+		report, err := bench.ComputeReport(setup, paths, window)
 		if err != nil {
 			return err
 		}

@@ -61,9 +61,9 @@ func formatBenchBreakdown(b *bench.Breakdown) string {
 			p.Members.RunningThreads, p.Members.RunnableThreads, s.ReceivedMbitPerSecond, s.SentMbitPerSecond,
 			p.Straggler, p.StragglerRoundCount, p.RoundCount, formatCauses(p.Causes))
 	}
-	fmt.Fprintln(table, "\nEntries\tQueued\tCertifying\tDelivering\tAttempts\tSealed")
+	fmt.Fprintln(table, "\nEntries\tQueued\tOf it accepting\tCertifying\tDelivering\tAttempts\tSealed")
 	formatEntries := func(name string, e bench.EntryBreakdown) {
-		fmt.Fprintf(table, "%s\t%.0f\t%.0f\t%.0f\t%.1f\t%.0f%%\n", name, e.Queued, e.Certifying, e.Delivering, e.Attempts, e.SealedPercent)
+		fmt.Fprintf(table, "%s\t%.0f\t%.0f\t%.0f\t%.0f\t%.1f\t%.0f%%\n", name, e.Queued, e.Accepting, e.Certifying, e.Delivering, e.Attempts, e.SealedPercent)
 	}
 	formatEntries("typical", b.Typical)
 	formatEntries("slowest 1%", b.Slowest)

@@ -34,7 +34,9 @@ type EntryBreakdown struct {
 	Count int `json:"count"`
 	// Queued ends at the start of the round that saved the entry, Certifying when half of the
 	// replicas have certified its block, and Delivering when the author's node reports it.
-	Queued        float64 `json:"queued_ms"`
+	Queued float64 `json:"queued_ms"`
+	// Accepting is the part of Queued until the author's node has answered the submission.
+	Accepting     float64 `json:"accepting_ms"`
 	Certifying    float64 `json:"certifying_ms"`
 	Delivering    float64 `json:"delivering_ms"`
 	Attempts      float64 `json:"attempts"`
@@ -60,6 +62,7 @@ func (r *Report) AddBreakdown(distances Distances) {
 			roundOffset := configuration.RoundStart(getRound(record)).Sub(r.workload.startTime)
 			certifyOffset := certifyTimes[getRound(record)].Sub(r.workload.startTime)
 			b.Queued += toMilliseconds(roundOffset - r.workload.arrivals[record.Index].offset)
+			b.Accepting += toMilliseconds(r.getAcceptDelay(record))
 			b.Certifying += toMilliseconds(certifyOffset - roundOffset)
 			b.Delivering += toMilliseconds(record.SavedOffset - certifyOffset)
 			b.Attempts += float64(record.Attempts)
@@ -67,7 +70,7 @@ func (r *Report) AddBreakdown(distances Distances) {
 				b.SealedPercent += 100
 			}
 		}
-		for _, total := range []*float64{&b.Queued, &b.Certifying, &b.Delivering, &b.Attempts, &b.SealedPercent} {
+		for _, total := range []*float64{&b.Queued, &b.Accepting, &b.Certifying, &b.Delivering, &b.Attempts, &b.SealedPercent} {
 			*total = math.Round(10**total/float64(max(len(records), 1))) / 10
 		}
 		b.Count = len(records)
@@ -88,14 +91,14 @@ func (r *Report) AddBreakdown(distances Distances) {
 	}
 }
 
-// collectTraces selects the rounds that start during the load.
+// collectTraces selects the rounds that start during the window.
 func (r *Report) collectTraces() timeline.Run {
 	configuration := r.configuration
 	run, chain := timeline.Run{Configuration: configuration}, r.result.getLongestLedger()
 	firstRound := configuration.RoundAt(r.workload.startTime) + 1
 	lastRound := min(configuration.RoundAt(r.workload.getEndTime()), firstRound+maxTracedRoundCount-1)
 	for _, block := range chain.Blocks[:chain.FinalHeight] {
-		if firstRound <= block.Round && block.Round <= lastRound {
+		if firstRound <= block.Round && block.Round <= lastRound && r.window.contains(configuration.RoundStart(block.Round).Sub(r.workload.startTime)) {
 			run.Rounds = append(run.Rounds, block.Round)
 		}
 	}

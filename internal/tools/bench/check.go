@@ -17,7 +17,8 @@ type Violations struct {
 	// Queued entries were still pending when the run ended, at a node that lacked any block with them.
 	// They are missing answers, not wrong ones.
 	Queued int `json:"queued"`
-	// Unchecked counts the members' tips and the saved entries above the longest ledger copy.
+	// Unchecked counts the members' tips and the saved entries above the longest ledger copy, and the
+	// copies of records whose authors have no result.
 	Unchecked int `json:"unchecked"`
 	// Duplicated counts the copies of scheduled payloads beyond the first.
 	Duplicated int `json:"duplicated"`
@@ -67,9 +68,9 @@ func (v Violations) Err() error {
 	if v == (Violations{Queued: v.Queued}) {
 		return fmt.Errorf("no answer is wrong, but %d entries were still queued when drain-timeout expired", v.Queued)
 	}
-	if v == (Violations{Queued: v.Queued, Unchecked: v.Unchecked, LaggingMembers: v.LaggingMembers}) {
-		return fmt.Errorf("no checked answer is wrong, but %d entries were still queued, %d members lagged, and %d answers are above the longest ledger copy",
-			v.Queued, v.LaggingMembers, v.Unchecked)
+	if v == (Violations{Queued: v.Queued, Unchecked: v.Unchecked, LaggingMembers: v.LaggingMembers, Unsubmitted: v.Unsubmitted, MissingMembers: v.MissingMembers}) {
+		return fmt.Errorf("no checked answer is wrong, but %d entries were still queued, %d members lagged, %d answers could not be checked, and %d members and %d entries have no result",
+			v.Queued, v.LaggingMembers, v.Unchecked, v.MissingMembers, v.Unsubmitted)
 	}
 	return fmt.Errorf("the check against the ledger failed: %+v", v)
 }
@@ -233,7 +234,7 @@ func (v *Verdict) checkTips(w *workload, r *result) {
 			laterHashes[member.Height] = member.Hash
 			v.Unchecked++
 		}
-		if member.Height < max(chain.FinalHeight, 1) {
+		if member.Height < max(chain.FinalHeight, 1) || member.IsInboxLagging {
 			v.LaggingMembers++
 		}
 	}

@@ -21,6 +21,8 @@ type recordCheck struct {
 	// records in submission order.
 	accepted map[ledger.Hash]entryOutcome
 	expected map[int][]entryOutcome
+	// unanswered has the hashes of the bodies for which no result has an answer.
+	unanswered map[ledger.Hash]bool
 	// endOffset is the latest time at which an author reported a status.
 	endOffset  time.Duration
 	deliveries []delivery
@@ -40,6 +42,12 @@ func (v *Verdict) checkRecords(w *workload, r *result, roster []ledger.Member) [
 	c := &recordCheck{
 		Verdict: v, workload: w, roster: roster, chain: r.getLongestLedger(), positions: make(map[ledger.Hash][]position),
 		memberHeights: r.getMemberHeights(), accepted: make(map[ledger.Hash]entryOutcome), expected: make(map[int][]entryOutcome),
+		unanswered: make(map[ledger.Hash]bool),
+	}
+	for index, entry := range w.arrivals {
+		if _, hasResult := c.memberHeights[entry.author]; !hasResult && w.isSealed(index) {
+			c.unanswered[hashPayload(w.generatePayload(index))] = true
+		}
 	}
 	for blockIndex, block := range c.chain.Blocks {
 		for entryIndex, entry := range block.Entries {
@@ -53,6 +61,8 @@ func (v *Verdict) checkRecords(w *workload, r *result, roster []ledger.Member) [
 			v.Rejected++
 		case record.ID != ledger.Hash{}:
 			c.addAcceptedRecord(record)
+		default:
+			c.unanswered[hashPayload(w.generatePayload(record.Index))] = true
 		}
 	}
 	for _, member := range r.Members {
@@ -115,6 +125,8 @@ func (c *recordCheck) checkInbox(member memberRecord) {
 	for _, received := range member.Inbox {
 		record, isAccepted := c.accepted[received.BodyHash]
 		switch _, isRepeated := offsets[record.Index]; {
+		case c.unanswered[received.BodyHash]:
+			c.Unchecked++
 		case !isAccepted || !slices.Contains(c.workload.listRecipients(record.Index), member.Index) || !c.isCorrectCopy(received, record):
 			c.Misdelivered++
 		case isRepeated:
@@ -137,7 +149,7 @@ func (c *recordCheck) checkInbox(member memberRecord) {
 		case isDelivered && isWaiting[sequence]:
 			c.Misordered++
 		case isDelivered:
-		case record.isQueued() || record.Position.Height > member.Height:
+		case record.isQueued() || record.Position.Height > member.Height || member.IsInboxLagging:
 			isWaiting[sequence] = true
 		case !isWaiting[sequence]:
 			c.Undelivered++

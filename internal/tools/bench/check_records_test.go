@@ -63,7 +63,11 @@ func TestCheckerDetectsEachViolationOfARecord(t *testing.T) {
 		"packed at no position": {func(r *result, _ []receivedRecord) {
 			r.Submissions[1].EntryIDs, r.Submissions[1].Position.Index = nil, 1
 		}, Violations{Misreported: 1}},
-		"not delivered":   {func(r *result, inbox []receivedRecord) { r.Members[1].Inbox = inbox[1:] }, Violations{Undelivered: 1}},
+		"not delivered": {func(r *result, inbox []receivedRecord) { r.Members[1].Inbox = inbox[1:] }, Violations{Undelivered: 1}},
+		"inbox lags": {func(r *result, inbox []receivedRecord) {
+			r.Members[1].Inbox, r.Members[1].IsInboxLagging = inbox[:1], true
+		}, Violations{LaggingMembers: 1}},
+		"no answer":       {func(r *result, _ []receivedRecord) { r.Submissions[3] = entryOutcome{Index: 3} }, Violations{Unsubmitted: 1, Unchecked: 1}},
 		"delivered twice": {func(r *result, inbox []receivedRecord) { r.Members[1].Inbox = slices.Concat(inbox, inbox[:1]) }, Violations{Duplicated: 1}},
 		"wrong recipient": {func(r *result, inbox []receivedRecord) { r.Members[0].Inbox = inbox[:1] }, Violations{Misdelivered: 1}},
 		"wrong order":     {func(_ *result, inbox []receivedRecord) { slices.Reverse(inbox[1:3]) }, Violations{Misordered: 1}},
@@ -96,7 +100,7 @@ func TestLatenciesIncludeQueuedRecordsAndExcludeTheList(t *testing.T) {
 	r.Submissions[0].SavedOffset, r.Members[1].Inbox[0].Offset = 7*time.Second, 8*time.Second
 	markQueued(&r.Submissions[3])
 	r.Members[1].Inbox = r.Members[1].Inbox[:3]
-	report, err := newReport(configuration, w, r, nil)
+	report, err := newReport(configuration, w, r, nil, Window{})
 	testutil.RequireSuccess(t, err)
 	testutil.RequireEqual(t, "p50 and p99", [2]float64{report.LatencyP50, report.LatencyP99}, [2]float64{1250, 6000})
 	testutil.RequireEqual(t, "p50 and p99 of the delivery", [2]float64{report.DeliveryP50, report.DeliveryP99}, [2]float64{1350, 6000})

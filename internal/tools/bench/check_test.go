@@ -108,7 +108,7 @@ func TestCheckerDetectsEachViolation(t *testing.T) {
 			w, r := newCorrectRun()
 			test.modify(r, r.Ledgers[0].Blocks)
 			slices.Reverse(r.Submissions)
-			report, err := newReport(testConfiguration, w, r, nil)
+			report, err := newReport(testConfiguration, w, r, nil, Window{})
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -135,7 +135,7 @@ func TestReportFigures(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	actual, err := newReport(testConfiguration, w, r, []*serverUsage{server})
+	actual, err := newReport(testConfiguration, w, r, []*serverUsage{server}, Window{})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -160,7 +160,7 @@ func TestBreakdownOfEntries(t *testing.T) {
 		end := timeline.StageEnd{Stage: telemetry.StageCertify, Round: block.Round, Time: testConfiguration.RoundStart(block.Round).Add(300 * time.Millisecond)}
 		server.Samples[0].StageEnds = append(server.Samples[0].StageEnds, end)
 	}
-	report, err := newReport(testConfiguration, w, r, []*serverUsage{server})
+	report, err := newReport(testConfiguration, w, r, []*serverUsage{server}, Window{})
 	testutil.RequireSuccess(t, err)
 	report.AddBreakdown(Distances{})
 	testutil.RequireEqual(t, "typical entries", report.Breakdown.Typical, EntryBreakdown{Count: 2, Queued: 500, Certifying: 300, Delivering: 450, Attempts: 1})
@@ -171,7 +171,7 @@ func TestSkippedRoundIsNotVoid(t *testing.T) {
 	w, r := newCorrectRun()
 	last := &r.Ledgers[0].Blocks[3]
 	last.Round, last.SkippedRounds = 7, []uint64{5}
-	report, err := newReport(testConfiguration, w, r, nil)
+	report, err := newReport(testConfiguration, w, r, nil, Window{})
 	if err != nil || report.VoidRounds != 1 || report.SkippedRounds != 1 || report.VoidRoundOffsets != nil || !slices.Equal(report.SkippedRoundOffsets, []float64{3.5}) {
 		t.Errorf("newReport returned %+v and error %v, expected round 5 to be skipped and round 6 to be void", report, err)
 	}
@@ -181,9 +181,22 @@ func TestLowRateLatencyExcludesFrequentAuthors(t *testing.T) {
 	w, r := newCorrectRun()
 	w.plan.Duration = 8 * time.Second
 	r.Submissions[2].SavedOffset += time.Second
-	report, err := newReport(testConfiguration, w, r, nil)
+	report, err := newReport(testConfiguration, w, r, nil, Window{})
 	if err != nil || report.LatencyP99 != 2250 || report.LatencyP99LowRate != 1250 {
 		t.Errorf("newReport returned %+v and error %v, expected a p99 of 2250 ms overall and 1250 ms for member 1", report, err)
+	}
+}
+
+func TestWindowLimitsLatenciesButNotTheCheck(t *testing.T) {
+	w, r := newCorrectRun()
+	r.Submissions[3].SavedOffset += time.Second
+	r.Submissions[0].Position.Index++
+	lastOffset := w.arrivals[3].offset
+	for window, expected := range map[Window]float64{{Until: lastOffset}: 1250, {From: lastOffset}: 2250} {
+		report, err := newReport(testConfiguration, w, r, nil, window)
+		if err != nil || report.LatencyP50 != expected || report.LatencyMax != expected || report.Violations != (Violations{Misreported: 1}) {
+			t.Errorf("newReport returned %+v and error %v for %+v, expected latencies of %g ms and one misreported entry", report, err, window, expected)
+		}
 	}
 }
 
@@ -191,7 +204,7 @@ func TestMemberRangeCoversOnlyItsMembers(t *testing.T) {
 	w, r := newCorrectRun()
 	r.Submissions[3].SavedOffset += time.Second
 	r.Members[0].WorkerChangeCount, r.Members[1].WorkerChangeCount = 1, 2
-	report, err := newReport(testConfiguration, w, r, nil)
+	report, err := newReport(testConfiguration, w, r, nil, Window{})
 	testutil.RequireSuccess(t, err)
 	for first, expected := range []RangeReport{
 		{Saved: 3, LatencyP50: 1250, LatencyP99: 1250, LatencyMax: 1250, MaxBlockGap: 1250, WorkerChanges: 1},
@@ -235,7 +248,7 @@ func FuzzReport(f *testing.F) {
 		if err != nil || json.Unmarshal(data, &r) != nil {
 			return
 		}
-		report, err := newReport(testConfiguration, w, &r, []*serverUsage{server})
+		report, err := newReport(testConfiguration, w, &r, []*serverUsage{server}, Window{})
 		if err != nil {
 			return
 		}

@@ -24,7 +24,7 @@ func (r *Report) measureDeliveries(deliveries []delivery) {
 	for _, d := range deliveries {
 		if entry := r.workload.arrivals[d.index]; entry.isListed {
 			list.DeliveredDuration = max(list.DeliveredDuration, toMilliseconds(d.offset))
-		} else {
+		} else if r.window.contains(entry.offset) {
 			latencies = append(latencies, d.offset-entry.offset)
 		}
 	}

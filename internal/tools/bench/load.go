@@ -73,7 +73,7 @@ func (g *loadGenerator) submitEntry(outbox *writer.Writer, record *entryOutcome)
 		IsPublic: true, Body: g.workload.generatePayload(record.Index), IdempotencyKey: strconv.Itoa(record.Index), OrderingKey: orderingKey,
 	}})
 	if err == nil {
-		record.ID = statuses[0].ID
+		record.ID, record.AcceptedOffset = statuses[0].ID, time.Since(g.workload.startTime)
 	}
 	return err
 }

@@ -74,7 +74,7 @@ func RunLocal(ctx context.Context, options LocalOptions) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	return ComputeReport(setup, []string{r.resultDirectory})
+	return ComputeReport(setup, []string{r.resultDirectory}, Window{})
 }
 
 // startCluster runs the cluster's nodes with the bench subcommands and waits until

@@ -25,6 +25,27 @@ type MemberOptions struct {
 	// wait until they are writable and until that file holds a JSON time.
 	StartTime time.Time
 	StartFile string
+	// FinishTimeout, unless 0, is the time after the load at which the members stop waiting and record their state.
+	FinishTimeout time.Duration
+}
+
+// resultTimeout is the time after FinishTimeout within which a process writes its result.
+const resultTimeout = 20 * time.Second
+
+// limitRun returns a context that ends with errRunOver at extension after FinishTimeout.
+func (o MemberOptions) limitRun(ctx context.Context, w *workload, extension time.Duration) (context.Context, context.CancelFunc) {
+	if o.FinishTimeout == 0 {
+		return context.WithCancel(ctx)
+	}
+	return context.WithDeadlineCause(ctx, w.getEndTime().Add(o.FinishTimeout+extension), errRunOver)
+}
+
+// ignoreRunOver returns nil if ctx has ended with errRunOver, and otherwise err.
+func ignoreRunOver(ctx context.Context, err error) error {
+	if errors.Is(context.Cause(ctx), errRunOver) {
+		return nil
+	}
+	return err
 }
 
 func (o MemberOptions) getSwarmDirectory() string { return filepath.Join(o.DataDirectory, o.GetName()) }
@@ -36,7 +57,10 @@ func (o MemberOptions) validate(setup *Setup) error {
 	if directory := o.getSwarmDirectory(); devnet.FileExists(directory) {
 		return fmt.Errorf("%s exists; every run needs a new data-dir", directory)
 	}
-	return errors.Join(o.Validate(setup.CountMeasuredMembers()), devnet.CheckRange("members-per-process", o.MembersPerProcess, 1, devnet.MaxSwarmSize))
+	return errors.Join(
+		o.Validate(setup.CountMeasuredMembers()), devnet.CheckRange("members-per-process", o.MembersPerProcess, 1, devnet.MaxSwarmSize),
+		devnet.CheckRange("finish-timeout", o.FinishTimeout, 0, maxDuration),
+	)
 }
 
 // getStartTime returns the start of the load with a monotonic reading, so that a
@@ -75,7 +99,7 @@ func (o MemberOptions) splitRange(w *workload) (parts []devnet.MemberRange) {
 }
 
 // RunMembers runs a range of members until the whole load of all machines is saved
-// or stalls, and writes one result file to ResultDirectory.
+// or stalls, and writes one result file to ResultDirectory. If child processes fail, the file has the results of the others.
 func RunMembers(ctx context.Context, setup *Setup, options MemberOptions) error {
 	if err := options.validate(setup); err != nil {
 		return err
@@ -90,10 +114,10 @@ func RunMembers(ctx context.Context, setup *Setup, options MemberOptions) error 
 		run = runRealMember
 	}
 	record, err := run(ctx, setup, options)
-	if err != nil {
+	if record == nil {
 		return err
 	}
-	return devnet.WriteJSON(filepath.Join(options.ResultDirectory, options.GetName()+resultFileSuffix), record)
+	return errors.Join(err, devnet.WriteJSON(filepath.Join(options.ResultDirectory, options.GetName()+resultFileSuffix), record))
 }
 
 func runMemberProcesses(ctx context.Context, setup *Setup, options MemberOptions) (_ *result, err error) {
@@ -110,19 +134,19 @@ func runMemberProcesses(ctx context.Context, setup *Setup, options MemberOptions
 	if err != nil {
 		return nil, err
 	}
-	traceContext, stopTracing := context.WithCancel(ctx)
-	traces := make(chan memberTrace, 1)
-	go func() { traces <- traceProcess(traceContext, setup, setup.newWorkload(startTime), options.MemberRange) }()
-	err = processes.WaitUntil(ctx, func() bool { return haveExited(processes) })
-	stopTracing()
-	if err != nil {
-		return nil, err
+	w, traces := setup.newWorkload(startTime), make(chan memberTrace, 1)
+	ctx, cancel := options.limitRun(ctx, w, resultTimeout)
+	go func() { traces <- traceProcess(ctx, setup, w, options.MemberRange) }()
+	runErr := devnet.WaitUntil(ctx, func() bool { return haveExited(processes) })
+	cancel()
+	for _, process := range processes {
+		runErr = errors.Join(runErr, process.GetFailure())
 	}
 	merged, err := readResults(setup, []string{options.ResultDirectory})
 	if err == nil {
 		merged.Traces = append(merged.Traces, <-traces)
 	}
-	return merged, err
+	return merged, errors.Join(runErr, err)
 }
 
 // waitUntilReady creates the ready file of the whole range once each of its processes has one.
@@ -166,7 +190,7 @@ func newMemberProcesses(setup *Setup, options MemberOptions) (processes devnet.P
 			Command: []string{
 				executable, "bench", "members", "--layout", setup.Directory, startFlag,
 				"--first", strconv.Itoa(part.First), "--count", strconv.Itoa(part.Count),
-				"--data-dir", options.DataDirectory, "--results", options.ResultDirectory,
+				"--data-dir", options.DataDirectory, "--results", options.ResultDirectory, "--finish-timeout", options.FinishTimeout.String(),
 			},
 		})
 	}

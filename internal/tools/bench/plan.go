@@ -25,7 +25,7 @@ const (
 	formatVersion         = 1
 	planFileName          = "plan.json"
 	maxEntryCount         = 2_000_000
-	maxAPIMemberCount     = 100
+	maxAPIMemberCount     = 1000
 	defaultAPIMemberCount = 10
 	maxDuration           = 24 * time.Hour
 )

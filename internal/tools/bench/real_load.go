@@ -84,7 +84,7 @@ func (r *realMemberRun) postLiveRecords(ctx context.Context, records []*entryOut
 		case err != nil:
 			return fmt.Errorf("post record %d: %w", record.Index, err)
 		default:
-			record.ID = status.ID
+			record.ID, record.AcceptedOffset = status.ID, time.Since(r.workload.startTime)
 			tasks.Go(func() error { return r.waitUntilSaved(ctx, record) })
 		}
 	}

@@ -60,10 +60,17 @@ func runRealMember(ctx context.Context, setup *Setup, options MemberOptions) (_ 
 		return nil, err
 	}
 	r.workload, r.result = setup.newWorkload(startTime), newResult(setup, startTime, 1)
-	if err := r.runLoad(ctx); err != nil {
+	loadContext, stopLoad := options.limitRun(ctx, r.workload, 0)
+	defer stopLoad()
+	if err := ignoreRunOver(loadContext, r.runLoad(loadContext)); err != nil {
 		return nil, err
 	}
-	return r.result, r.recordFinalState(ctx)
+	finalContext, stopRecording := options.limitRun(ctx, r.workload, resultTimeout/2)
+	defer stopRecording()
+	if err := r.recordFinalState(finalContext); err != nil {
+		return nil, err
+	}
+	return r.result, nil
 }
 
 // prepareProcess writes the member's files, with default settings, and creates r.client.
@@ -105,8 +112,16 @@ func (r *realMemberRun) runLoad(ctx context.Context) error {
 	}
 	r.result.Members[0] = memberRecord{Index: r.member, IsOverdue: !r.isWritable(ctx)}
 	// A process that has started late may not listen yet.
-	if err := devnet.WaitUntil(ctx, func() bool { _, err := r.client.GetHealth(ctx); return err == nil }); err != nil {
+	var startHeight uint64
+	if err := devnet.WaitUntil(ctx, func() bool {
+		health, err := r.client.GetHealth(ctx)
+		startHeight = health.Height
+		return err == nil
+	}); err != nil {
 		return err
+	}
+	if time.Since(r.workload.startTime) > r.setup.Shape.Parameters.RoundDuration/2 {
+		startHeight = 0 // Entries of the load may be saved already.
 	}
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return r.postRecords(ctx) })
@@ -116,7 +131,7 @@ func (r *realMemberRun) runLoad(ctx context.Context) error {
 		if err := r.measureUsage(ctx); err != nil {
 			return err
 		}
-		return r.waitUntilDrained(ctx)
+		return r.waitUntilDrained(ctx, max(startHeight, 1))
 	})
 	if err := tasks.Wait(); !errors.Is(err, errRunOver) {
 		return err
@@ -153,13 +168,13 @@ func (r *realMemberRun) followInbox(ctx context.Context) error {
 }
 
 // waitUntilDrained returns errRunOver unless it fails.
-func (r *realMemberRun) waitUntilDrained(ctx context.Context) error {
+func (r *realMemberRun) waitUntilDrained(ctx context.Context, fromHeight uint64) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	progress := newDrainProgress(r.workload, r.setup.Genesis.Configuration)
 	timer := time.AfterFunc(progress.getStallTimeout(), func() { cancel(errRunOver) })
 	defer timer.Stop()
-	for block, err := range r.client.FollowBlocks(ctx, client.BlockQuery{FromHeight: 1}) {
+	for block, err := range r.client.FollowBlocks(ctx, client.BlockQuery{FromHeight: fromHeight}) {
 		if err != nil {
 			return errors.Join(context.Cause(ctx), err)
 		}
@@ -174,7 +189,8 @@ func (r *realMemberRun) waitUntilDrained(ctx context.Context) error {
 	return errRunOver
 }
 
-// recordFinalState allows stale reads, because the chain stops as the other members leave.
+// recordFinalState allows stale reads, because the chain stops as the other members leave. If the run
+// is over before the inbox has reached the tip, it records the inbox so far.
 func (r *realMemberRun) recordFinalState(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, r.setup.Plan.DrainTimeout)
 	defer cancel()
@@ -191,7 +207,8 @@ func (r *realMemberRun) recordFinalState(ctx context.Context) error {
 	for query := (client.InboxQuery{Wait: 100 * time.Millisecond}); ; {
 		page, err := retryWhileUnavailable(ctx, func() (client.InboxPage, error) { return r.client.ReadInbox(ctx, query) })
 		if err != nil {
-			return fmt.Errorf("read the inbox up to height %d: %w", status.Height, err)
+			member.IsInboxLagging = true
+			return ignoreRunOver(ctx, fmt.Errorf("read the inbox up to height %d: %w", status.Height, err))
 		}
 		if len(page.Records) == 0 && page.ScannedHeight >= status.Height {
 			return nil

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -69,11 +70,12 @@ type Report struct {
 	Breakdown *Breakdown `json:"breakdown,omitempty"`
 
 	configuration *ledger.Configuration
+	window        Window
 	servers       []*serverUsage
 	workload      *workload
 	result        *result
 	saved         []entryOutcome // the entries that were reported as saved
-	live          []entryOutcome // the saved and the queued entries, except those of the list
+	live          []entryOutcome // the saved and the queued entries of the window, except those of the list
 }
 
 // RealMemberReport covers both processes of one `meridian member`.
@@ -85,10 +87,10 @@ type RealMemberReport struct {
 }
 
 // ComputeReport merges the result and sample files at or below paths and checks the
-// run. A wrong answer is not an error of this call: see [Violations.Err].
-func ComputeReport(setup *Setup, paths []string) (*Report, error) {
+// whole run. Latencies and phases cover window. A wrong answer is not an error of this call: see [Violations.Err].
+func ComputeReport(setup *Setup, paths []string, window Window) (*Report, error) {
 	merged, err := readResults(setup, paths)
-	if err != nil {
+	if err = errors.Join(err, window.validate(setup.Plan.Duration)); err != nil {
 		return nil, err
 	}
 	samplePaths, err := findFiles(paths, sampleFileSuffix)
@@ -101,17 +103,17 @@ func ComputeReport(setup *Setup, paths []string) (*Report, error) {
 			return nil, err
 		}
 	}
-	return newReport(setup.Genesis.Configuration, setup.newWorkload(merged.StartTime), merged, servers)
+	return newReport(setup.Genesis.Configuration, setup.newWorkload(merged.StartTime), merged, servers, window)
 }
 
-func newReport(configuration *ledger.Configuration, w *workload, merged *result, servers []*serverUsage) (*Report, error) {
+func newReport(configuration *ledger.Configuration, w *workload, merged *result, servers []*serverUsage, window Window) (*Report, error) {
 	if err := merged.validate(w); err != nil {
 		return nil, err
 	}
 	verdict, deliveries := checkRun(w, merged, configuration.Members)
 	r := &Report{
 		Members: w.memberCount, Rate: w.plan.Rate, DurationSeconds: w.plan.Duration.Seconds(), Seed: w.plan.Seed,
-		Verdict: verdict, configuration: configuration, servers: servers, workload: w, result: merged,
+		Verdict: verdict, configuration: configuration, window: window, servers: servers, workload: w, result: merged,
 	}
 	for _, record := range merged.Submissions {
 		r.Attempts += record.Attempts
@@ -125,7 +127,7 @@ func newReport(configuration *ledger.Configuration, w *workload, merged *result,
 		if record.isSaved() {
 			r.saved = append(r.saved, record)
 		}
-		if !w.arrivals[record.Index].isListed {
+		if entry := w.arrivals[record.Index]; !entry.isListed && window.contains(entry.offset) {
 			r.live = append(r.live, record)
 		}
 	}
@@ -144,6 +146,11 @@ func newReport(configuration *ledger.Configuration, w *workload, merged *result,
 // getLatency returns a lower bound for a queued entry.
 func (r *Report) getLatency(record entryOutcome) time.Duration {
 	return max(record.SavedOffset, record.QueuedOffset) - r.workload.arrivals[record.Index].offset
+}
+
+// getAcceptDelay returns the time from the schedule until the node's answer, or 0 if that is unknown.
+func (r *Report) getAcceptDelay(record entryOutcome) time.Duration {
+	return max(0, record.AcceptedOffset-r.workload.arrivals[record.Index].offset)
 }
 
 // measureBlocks covers the rounds from the first that starts during the load to the
@@ -246,11 +253,11 @@ func (r *Report) measureServers(servers []*serverUsage) {
 
 // WriteLatencies writes one CSV row per saved entry to path.
 func (r *Report) WriteLatencies(path string) error {
-	table := bytes.NewBufferString("entry,author,scheduled_ms,latency_ms,attempts,height\n")
+	table := bytes.NewBufferString("entry,author,scheduled_ms,latency_ms,attempts,height,accepted_ms\n")
 	for _, record := range r.saved {
 		entry := r.workload.arrivals[record.Index]
-		fmt.Fprintf(table, "%d,%d,%.3f,%.3f,%d,%d\n", record.Index, entry.author,
-			toMilliseconds(entry.offset), toMilliseconds(r.getLatency(record)), record.Attempts, record.Position.Height)
+		fmt.Fprintf(table, "%d,%d,%.3f,%.3f,%d,%d,%.3f\n", record.Index, entry.author,
+			toMilliseconds(entry.offset), toMilliseconds(r.getLatency(record)), record.Attempts, record.Position.Height, toMilliseconds(r.getAcceptDelay(record)))
 	}
 	return vfs.WriteFileAtomically(path, table.Bytes(), 0o644)
 }

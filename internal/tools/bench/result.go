@@ -53,6 +53,8 @@ type memberRecord struct {
 	CPUSeconds    float64          `json:"cpu_seconds,omitempty"`
 	ResidentBytes int64            `json:"resident_bytes,omitempty"`
 	Inbox         []receivedRecord `json:"inbox,omitempty"`
+	// IsInboxLagging means that Inbox may end below Height.
+	IsInboxLagging bool `json:"is_inbox_lagging,omitempty"`
 }
 
 type receivedRecord struct {
@@ -68,6 +70,8 @@ type entryOutcome struct {
 	Index      int         `json:"index"`
 	IsRejected bool        `json:"is_rejected,omitempty"` // the outbox was full
 	ID         ledger.Hash `json:"id"`
+	// AcceptedOffset is when the node answered the submission.
+	AcceptedOffset time.Duration `json:"accepted_offset_ns,omitempty"`
 	// Position is zero unless the node reported the entry as saved, at SavedOffset.
 	Position    position      `json:"position"`
 	SavedOffset time.Duration `json:"saved_offset_ns"`

@@ -22,6 +22,7 @@ const observerRetainBlocks = 256
 // swarmRun is the part of a run that one process of members performs.
 type swarmRun struct {
 	setup    *Setup
+	options  MemberOptions
 	members  devnet.MemberRange
 	swarm    *devnet.Swarm
 	workload *workload
@@ -30,7 +31,7 @@ type swarmRun struct {
 }
 
 func runSwarm(ctx context.Context, setup *Setup, options MemberOptions) (_ *result, err error) {
-	r := &swarmRun{setup: setup, members: options.MemberRange}
+	r := &swarmRun{setup: setup, options: options, members: options.MemberRange}
 	r.swarm, err = setup.StartSwarm(devnet.SwarmOptions{
 		MemberRange: options.MemberRange, DataDirectory: options.getSwarmDirectory(), GetRetainBlocks: r.getRetainBlocks,
 	})
@@ -47,7 +48,10 @@ func runSwarm(ctx context.Context, setup *Setup, options MemberOptions) (_ *resu
 	if err := r.runLoad(ctx); err != nil {
 		return nil, err
 	}
-	return r.result, r.recordLedgers(ctx)
+	if err := r.recordLedgers(ctx); err != nil {
+		return nil, err
+	}
+	return r.result, nil
 }
 
 // isChecker reports whether the member with a roster index keeps the whole ledger.
@@ -68,7 +72,7 @@ func (r *swarmRun) getRetainBlocks(index int) uint64 {
 // runLoad submits the members' entries and returns once the run is over.
 func (r *swarmRun) runLoad(ctx context.Context) error {
 	tasks, ctx := errgroup.WithContext(ctx)
-	authorContext, stopAuthors := context.WithCancel(ctx)
+	authorContext, stopAuthors := r.options.limitRun(ctx, r.workload, 0)
 	defer stopAuthors()
 	load := newLoadGenerator(r.workload, r.members, tasks)
 	load.startAuthors(authorContext, r.swarm.Members)
@@ -76,15 +80,15 @@ func (r *swarmRun) runLoad(ctx context.Context) error {
 	arrivals := r.startTracing(authorContext, tasks)
 	tasks.Go(func() error {
 		defer stopAuthors()
-		if err := r.observer.waitUntilDrained(ctx); err != nil {
-			return err
+		if err := r.observer.waitUntilDrained(authorContext); err != nil {
+			return ignoreRunOver(authorContext, err)
 		}
-		// After the deadline the report counts what is still missing as wrong.
+		// After the deadline the report counts what is still missing.
 		deadline := time.Now().Add(r.setup.Plan.DrainTimeout)
 		isLagging := func(member *daemon.Member) bool { return member.Store().Tip().Height < r.observer.finalHeight }
-		return devnet.WaitUntil(ctx, func() bool {
+		return ignoreRunOver(authorContext, devnet.WaitUntil(authorContext, func() bool {
 			return load.pendingCount.Load() == 0 && !slices.ContainsFunc(r.swarm.Members, isLagging) || time.Now().After(deadline)
-		})
+		}))
 	})
 	err := tasks.Wait()
 	r.result.Submissions = load.submissions
@@ -176,7 +180,9 @@ func (r *swarmRun) recordLedgers(ctx context.Context) error {
 	if err := r.swarm.CloseMembers(func(offset int) bool { return !r.isChecker(r.members.First + offset) }); err != nil || len(checkers) == 0 {
 		return err
 	}
-	if err := waitUntilChainStops(ctx, r.swarm.Members[checkers[0]], r.setup.Plan.DrainTimeout); err != nil {
+	ctx, cancel := r.options.limitRun(ctx, r.workload, resultTimeout/4)
+	defer cancel()
+	if err := ignoreRunOver(ctx, waitUntilChainStops(ctx, r.swarm.Members[checkers[0]], r.setup.Plan.DrainTimeout)); err != nil {
 		return err
 	}
 	for _, offset := range checkers {

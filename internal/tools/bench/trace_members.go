@@ -54,7 +54,7 @@ func timeBlocks(ctx context.Context, w *workload, member *daemon.Member) (arriva
 	for round := tip.Round; ctx.Err() == nil && time.Now().Before(endTime); {
 		changed := member.Changed()
 		if tip = member.Store().Tip(); tip.Round > round {
-			round, arrivals = tip.Round, append(arrivals, blockArrival{tip.Round, time.Since(w.startTime)})
+			round, arrivals = tip.Round, append(arrivals, blockArrival{tip.Round, time.Since(w.startTime).Round(time.Millisecond)})
 		}
 		select {
 		case <-changed:

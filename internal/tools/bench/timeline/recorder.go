@@ -15,6 +15,8 @@ const (
 	samplesPerRound = 10
 	// minSampleInterval bounds the cost of sampling short rounds.
 	minSampleInterval = 50 * time.Millisecond
+	// timeResolution omits digits that would double the size of a compressed trace.
+	timeResolution = 100 * time.Microsecond
 	// stageQueueLength exceeds the stages that can end while the recorder waits for a core.
 	stageQueueLength = 1024
 )
@@ -33,7 +35,7 @@ func NewRecorder(configuration *ledger.Configuration) *Recorder {
 // ObserveStage is a [telemetry.StageObserver].
 func (r *Recorder) ObserveStage(stage telemetry.Stage, round uint64) {
 	select {
-	case r.stageEnds <- StageEnd{stage, round, time.Now()}:
+	case r.stageEnds <- StageEnd{stage, round, time.Now().Round(timeResolution)}:
 	default:
 	}
 }
@@ -54,6 +56,7 @@ func (r *Recorder) Run(ctx context.Context, writeSample func(Sample) error) erro
 		sample := SampleProcess()
 		sample.StageEnds, stageEnds = stageEnds, nil
 		reader.completeCounters(&sample.Counters)
+		sample.Time, sample.Counters = sample.Time.Round(timeResolution), sample.roundCounters()
 		if err := writeSample(sample); err != nil || isLast {
 			return err
 		}

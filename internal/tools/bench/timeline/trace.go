@@ -4,6 +4,7 @@
 package timeline
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -35,6 +36,15 @@ func (c Counters) addScaled(factor float64, other Counters) Counters {
 		c.DiskSeconds + factor*other.DiskSeconds, c.IdleSeconds + factor*other.IdleSeconds,
 		c.ReceivedBytes + factor*other.ReceivedBytes, c.SentBytes + factor*other.SentBytes,
 	}
+}
+
+// roundCounters returns c in whole milliseconds and kilobytes.
+func (c Counters) roundCounters() Counters {
+	for _, seconds := range []*float64{&c.CPUSeconds, &c.RunQueueSeconds, &c.UserSeconds, &c.KernelSeconds, &c.StolenSeconds, &c.DiskSeconds, &c.IdleSeconds} {
+		*seconds = math.Round(*seconds*1e3) / 1e3
+	}
+	c.ReceivedBytes, c.SentBytes = math.Round(c.ReceivedBytes/1e3)*1e3, math.Round(c.SentBytes/1e3)*1e3
+	return c
 }
 
 func (c Counters) getMachineSeconds() float64 {
