@@ -199,7 +199,7 @@ func TestAggregatorStaysWithoutAMuchBetterPeer(t *testing.T) {
 		n := newTestNetwork()
 		n.setStolenPercents(percents...)
 		n.runFor(2 * minTermDuration)
-		testutil.RequireEqual(t, fmt.Sprint("aggregator with StolenPercent ", percents), n.getAggregator(distantRound), 0)
+		testutil.RequireEqual(t, fmt.Sprintf("aggregator with StolenPercent %d", percents), n.getAggregator(distantRound), 0)
 	}
 }
 
