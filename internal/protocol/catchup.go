@@ -11,6 +11,8 @@ type BlockRequest struct {
 	// MaxCount, unless 0, bounds the number of blocks. A server then gets the checkpoint that many blocks
 	// below the tip, and only if it lacks twice as many.
 	MaxCount uint64
+	// RequiresCheckpoint asks for the tip even if FromHeight is recent.
+	RequiresCheckpoint bool
 }
 
 // BlockResponse answers a BlockRequest. It has neither blocks nor a checkpoint if

@@ -166,7 +166,7 @@ func (s *Servers) answerBlockRequest(connection *nodetest.Connection, frame node
 	s.Trace = append(s.Trace, fmt.Sprintf("%+v", request))
 	response := protocol.BlockResponse{Height: s.Ledger.Tip.Height}
 	blocks := s.Ledger.Blocks[min(request.FromHeight-1, response.Height):]
-	if request.AllowsCheckpoint && len(blocks) > recentBlockCount {
+	if request.RequiresCheckpoint || request.AllowsCheckpoint && len(blocks) > recentBlockCount {
 		response.Checkpoint, blocks = s.Ledger.GetCheckpoint(response.Height), nil
 	} else if request.MaxCount > 0 && s.WithholdsGap {
 		blocks = nil

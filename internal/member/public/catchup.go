@@ -101,10 +101,10 @@ func (n *Node) selectRequest(state *chainState, needsBlocks bool) *protocol.Bloc
 		request = c.repairer.GetRequest()
 	}
 	if needsBlocks || n.fetcher.GetSourceHeight() > state.tip.Height || request == nil && n.fetcher.NeedsRetry(state.tip.Configuration) {
-		request = &protocol.BlockRequest{FromHeight: state.tip.Height + 1, AllowsCheckpoint: true}
+		request = &protocol.BlockRequest{FromHeight: state.tip.Height + 1, AllowsCheckpoint: true, RequiresCheckpoint: n.chain.isAwaitingAdmission()}
 		if n.chain.mismatchedState.Load() == state && n.chain.witness.GetFork() == nil {
 			// A checkpoint omits the transitions below FromHeight, one of which may prove a fork.
-			request.FromHeight = 1
+			request.FromHeight, request.RequiresCheckpoint = 1, true
 		}
 	}
 	return request

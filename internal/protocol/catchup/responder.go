@@ -91,8 +91,7 @@ func (r *Responder) HandleRequest(requester *Requester, encodedRequest []byte, s
 func (r *Responder) buildResponse(requester *Requester, request protocol.BlockRequest, readsArchive bool) node.Frame {
 	response := protocol.BlockResponse{Height: cmp.Or(requester.RetirementHeight, r.store.Tip().Height)}
 	isRecent := request.FromHeight+recentBlockCount > response.Height
-	// A new member needs a checkpoint to find its admission, however short the chain is.
-	needsCheckpoint := request.AllowsCheckpoint && (!isRecent || request.FromHeight == 1 && !requester.IsServer)
+	needsCheckpoint := request.RequiresCheckpoint || request.AllowsCheckpoint && !isRecent
 	if needsCheckpoint && requester.IsServer && request.MaxCount > 0 {
 		needsCheckpoint = response.Height >= request.FromHeight+2*request.MaxCount
 	}
