@@ -41,8 +41,7 @@ func (s *Session) HandleFrame(kind node.Kind, frame []byte) error {
 		s.worker.recordArrival(header.Round, s.member)
 	}
 	s.isLatePartDue = target != nil && kind == protocol.KindEarlyPart
-	if err == nil && kind == protocol.KindLatePart && header.ResendHeight != 0 {
-		s.resendBlocks(header.ResendHeight)
+	if err == nil && kind == protocol.KindLatePart && s.resendBlocks(header) {
 		s.worker.startStripes()
 	}
 	return err

@@ -124,14 +124,16 @@ func (w *Worker) releaseFrames(now time.Time) {
 func (w *Worker) notifyMissingMembers(round uint64) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.notifyMembers(w.schedule.FindEarlierRound(round, protocol.MaxBacklogRounds), w.schedule.FindPreviousRound(round+1))
+	w.notifyMembers(w.schedule.FindEarlierRound(round, protocol.MaxBacklogRounds), w.schedule.FindPreviousRound(round+1), false)
 }
 
 // notifyMembers sends a report without an outcome to each member whose latest late part was for a
-// round from firstRound until before endRound. The caller holds the mutex.
-func (w *Worker) notifyMembers(firstRound, endRound uint64) {
+// round from firstRound until before endRound. includesProbes adds those that have sent no share yet,
+// as after their start. The caller holds the mutex.
+func (w *Worker) notifyMembers(firstRound, endRound uint64, includesProbes bool) {
 	for _, s := range w.sessions {
-		if w.submitters[s.member] == s && s.arrivalRound < endRound && s.arrivalRound >= firstRound {
+		submitter := w.submitters[s.member]
+		if (submitter == s || includesProbes && submitter == nil && s.arrivalRound > 0) && s.arrivalRound < endRound && s.arrivalRound >= firstRound {
 			s.sendSummary(s.newReport(w.height), new(certifiedBlock), classRegular)
 		}
 	}
@@ -204,24 +206,32 @@ func (s *Session) sendSummary(report protocol.Report, block *certifiedBlock, cla
 		frame.Body = block.announcement
 		s.queueStripe(block.content, class)
 	}
+	if block.shortAnnouncement != nil {
+		s.announcedHeight = max(s.announcedHeight, block.height)
+	}
 	// A member can ask for any number of surplus summaries, which must not delay the others.
 	s.worker.fanout.stripes.addSummary(s.connection, frame, hasKeys && class == classRegular, s.worker.options.Host.Now())
 }
 
-// resendBlocks sends the retained blocks from fromHeight, so that the members of a failed
-// worker need no catch-up connection. A session gets each block this way at most once, and
-// none if it lacks a block that is no longer retained.
-func (s *Session) resendBlocks(fromHeight uint64) {
+// resendBlocks follows a late part with header, and reports whether it has sent retained blocks. It sends
+// those from header.ResendHeight, or else those that were released while the member was overdue, so that neither
+// a failed worker nor a stall costs a catch-up connection. A session gets each block this way at most
+// once, and none if it lacks a block that is no longer retained.
+func (s *Session) resendBlocks(header protocol.SubmissionHeader) (hasSent bool) {
 	s.worker.mutex.Lock()
 	defer s.worker.mutex.Unlock()
-	retained := s.worker.retained
+	retained, fromHeight := s.worker.retained, header.ResendHeight
+	if fromHeight == 0 && header.Stripe.Count > 0 && s.announcedHeight > 0 {
+		fromHeight = max(s.announcedHeight, header.Height) + 1
+	}
 	if s.worker.identity == nil || len(retained) == 0 || fromHeight < retained[0].height {
-		return
+		return false
 	}
 	for _, block := range retained {
 		if block.height >= fromHeight && block.height > s.resentHeight {
-			s.resentHeight = block.height
+			s.resentHeight, hasSent = block.height, true
 			s.sendSummary(s.newReport(block.height), block, classSurplus)
 		}
 	}
+	return hasSent
 }

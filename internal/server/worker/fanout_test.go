@@ -103,3 +103,43 @@ func TestRetainedBlocksAreResentOnce(t *testing.T) {
 		testutil.RequireEqual(t, "frames of a repeated request, without the new block", strings.TrimPrefix(frames, "7"), "80")
 	}
 }
+
+func TestOverdueMemberGetsTheBlocksThatItMissed(t *testing.T) {
+	for _, test := range []struct {
+		missedCount int
+		height      uint64
+		stripe      delivery.Stripe
+		expected    string
+	}{
+		{0, 0, delivery.Stripe{Count: 1}, ""},
+		{1, 0, delivery.Stripe{Count: 1}, "20"},
+		{3, 2, delivery.Stripe{Count: 1}, "3400"},
+		{maxHeldCount + 1, 1, delivery.Stripe{Count: 1}, ""},
+		{1, 1, delivery.Stripe{}, ""},
+	} {
+		f, header := newFanoutFixture(), protocol.SubmissionHeader{Stripe: test.stripe, Height: test.height}
+		other, _ := f.openSession(1)
+		session, connection := f.openSession(0)
+		f.beginRound(session, header)
+		f.certifyRound()
+		for range test.missedCount {
+			f.beginRound(other, protocol.SubmissionHeader{})
+			f.certifyRound()
+		}
+		connection.takeFrames()
+		f.beginRound(session, header)
+		frames, _ := connection.takeFrames()
+		testutil.RequireEqual(t, fmt.Sprintf("frames after %+v", test), frames, test.expected)
+	}
+}
+
+func TestEndOfFallbackReachesMemberThatHasOnlyProbed(t *testing.T) {
+	f := newFanoutFixture()
+	prober, proberConnection := f.openSession(0)
+	_, standbyConnection := f.openSession(1)
+	f.beginRound(prober, protocol.SubmissionHeader{})
+	f.pace.fallbackShift = 1
+	f.updateFallback(f.options.Clock.Now())
+	testutil.RequireEqual(t, "frames of the prober", len(proberConnection.frames), 1)
+	testutil.RequireEqual(t, "frames of the standby", len(standbyConnection.frames), 0)
+}

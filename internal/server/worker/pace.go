@@ -163,7 +163,7 @@ func (w *Worker) updateFallback(now time.Time) {
 	w.setFallback(now)
 	if current := w.identity.Configuration.RoundAt(now); w.pace.fallbackShift < previousShift && current >= previous.GetLastNamedRound() {
 		// The members send nothing that a report could answer.
-		w.notifyMembers(previous.FindEarlierRound(current, protocol.MaxBacklogRounds), current+1)
+		w.notifyMembers(previous.FindEarlierRound(current, protocol.MaxBacklogRounds), current+1, true)
 	}
 }
 

@@ -34,8 +34,8 @@ type Session struct {
 	isLatePartDue bool
 	// countedRound is the latest round whose quorum counts a late part of this session.
 	countedRound uint64
-	// resentHeight is the highest block that resendBlocks has sent.
-	resentHeight uint64
+	// announcedHeight is the highest block that the session has been sent, and resentHeight the highest from resendBlocks.
+	announcedHeight, resentHeight uint64
 
 	// The fields below describe the latest late part. arrivalRound is header.Round
 	// limited to the rounds that were current or open at arrivalTime, which is arrivalOffset after its start.
