@@ -19,6 +19,7 @@ import (
 	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/internal/tools/devnet"
 	"meridian.example/meridian/ledger"
+	"meridian.example/meridian/test/internal/catchuptest"
 )
 
 // hangTimeout only ends a test that makes no progress.
@@ -74,6 +75,7 @@ func openProcesses(t *testing.T, shape devnet.Shape, timeout time.Duration) *pro
 	var err error
 	c.Cluster, err = devnet.Open(t.TempDir(), devnet.Options{Shape: shape, Executable: executablePath})
 	c.requireSuccess(err)
+	catchuptest.WrapMembers(c.Members)
 	for _, member := range c.Members {
 		t.Cleanup(func() { testutil.CheckNoCrash(t, member.LogFile) })
 	}

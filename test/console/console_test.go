@@ -16,6 +16,7 @@ import (
 	"meridian.example/meridian/internal/cli"
 	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/internal/tools/devnet"
+	"meridian.example/meridian/test/internal/catchuptest"
 )
 
 // TestMain runs the test binary as meridian if its first argument is a command.
@@ -50,6 +51,7 @@ func TestConsole(t *testing.T) {
 		defer testutil.CheckNoCrash(t, member.LogFile)
 	}
 	defer func() { testutil.RequireSuccess(t, cluster.Close()) }()
+	catchuptest.WrapMembers(cluster.Members)
 	tokens := addRestrictedTokens(t, cluster.Members[0])
 	testutil.RequireSuccess(t, cluster.Start())
 	sharedTab := openTab(t)

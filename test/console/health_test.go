@@ -187,6 +187,7 @@ func testStoppedProcesses(f *fixture) {
 		health, err := f.cluster.Members[1].Client.GetHealth(f.Context())
 		return err == nil && !health.IsCaughtUp
 	}))
+	f.proxy.setHandler("/v1/inbox", f.proxy.directUpstream.ServeHTTP)
 	f.openView("inbox")
 	f.waitForText("#view-error", "until it has caught up")
 	f.clickElement("#records-stale")

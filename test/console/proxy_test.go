@@ -12,13 +12,15 @@ import (
 	"testing"
 
 	"meridian.example/meridian/internal/testutil"
+	"meridian.example/meridian/test/internal/catchuptest"
 )
 
 // faultProxy is a reverse proxy between the browser and a member's API.
 type faultProxy struct {
-	url            string
-	upstream       http.Handler
-	handlersByPath sync.Map
+	url string
+	// upstream waits while the member is behind, and directUpstream passes on every 503.
+	upstream, directUpstream http.Handler
+	handlersByPath           sync.Map
 }
 
 func startProxy(t *testing.T, apiURL string) *faultProxy {
@@ -27,7 +29,9 @@ func startProxy(t *testing.T, apiURL string) *faultProxy {
 	upstream := httputil.NewSingleHostReverseProxy(target)
 	upstream.ErrorHandler = func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) }
 	upstream.ErrorLog = log.New(io.Discard, "", 0)
-	proxy := &faultProxy{upstream: upstream}
+	directUpstream := *upstream
+	upstream.Transport = catchuptest.Transport{Base: http.DefaultTransport}
+	proxy := &faultProxy{upstream: upstream, directUpstream: &directUpstream}
 	server := httptest.NewServer(proxy)
 	t.Cleanup(func() {
 		server.CloseClientConnections()

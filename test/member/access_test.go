@@ -17,6 +17,7 @@ import (
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/internal/tools/devnet"
+	"meridian.example/meridian/test/internal/catchuptest"
 	"meridian.example/meridian/test/internal/proxytest"
 )
 
@@ -66,6 +67,7 @@ func TestReverseProxy(parent *testing.T) {
 	proxy, address := proxytest.StartNginx(t, t.directory, t.node.APIURL)
 	remote := must.Get(client.New("https://"+address, t.node.APIToken))
 	remote.SetRootCertificates(roots)
+	catchuptest.WrapClient(remote)
 	for origin, expectedCode := range map[string]int{"https://" + address: http.StatusOK, "https://other.invalid": http.StatusForbidden} {
 		request := must.Get(http.NewRequestWithContext(t.ctx, http.MethodGet, "https://"+address+"/v1/events?from=1000000", nil))
 		request.Header = http.Header{"Authorization": {"Bearer " + t.node.APIToken}, "Origin": {origin}}
@@ -117,7 +119,7 @@ func TestExamplesRunInAnotherModule(parent *testing.T) {
 	} {
 		command := exec.CommandContext(t.ctx, "go", arguments...)
 		command.Dir, command.Env = t.directory, append(os.Environ(), "GOPROXY=off", "GOSUMDB=off",
-			"MERIDIAN_URL="+t.node.APIURL, "MERIDIAN_TOKEN_FILE="+t.node.APITokenFile)
+			"MERIDIAN_URL="+catchuptest.StartProxy(t, t.node.APIURL), "MERIDIAN_TOKEN_FILE="+t.node.APITokenFile)
 		if output, err := command.CombinedOutput(); err != nil {
 			t.Fatalf("go %q: %v\n%s", arguments, err, output)
 		}

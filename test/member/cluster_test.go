@@ -19,6 +19,7 @@ import (
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/internal/tools/devnet"
+	"meridian.example/meridian/test/internal/catchuptest"
 	"meridian.example/meridian/test/internal/proxytest"
 )
 
@@ -45,6 +46,7 @@ func TestMain(m *testing.M) {
 	shape.MemberCount, shape.Parameters = memberCount, shape.Parameters.WithRoundDuration(500*time.Millisecond)
 	cluster = must.Get(devnet.Open(filepath.Join(directory, "cluster"), devnet.Options{Shape: shape, Executable: executablePath}))
 	defer cluster.Close()
+	catchuptest.WrapMembers(cluster.Members)
 	ctx, cancel := context.WithTimeout(context.Background(), hangTimeout)
 	defer cancel()
 	must.Succeed(cluster.Start())

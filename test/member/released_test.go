@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"meridian.example/meridian/internal/testutil"
+	"meridian.example/meridian/test/internal/catchuptest"
 )
 
 // No release can hash a header of version 3, so each of the program's proofCallCount calls for a receipt or a checkpoint fails.
@@ -28,7 +29,7 @@ func TestReleasedClientsStillWork(parent *testing.T) {
 		t.requireSuccess(exec.CommandContext(t.ctx, "tar", "-xf", archive, "-C", t.directory).Run())
 		t.writeFile("main.go", testutil.ReadFile(t, "testdata/released/main.go"))
 		testutil.RunGo(t.T, "build", "-C", t.directory, "-buildvcs=false", "-o", program, ".")
-		output, err = exec.CommandContext(t.ctx, program, t.node.APIURL, t.node.APIToken, t.node.Name, cluster.GetGenesisPath()).CombinedOutput()
+		output, err = exec.CommandContext(t.ctx, program, catchuptest.StartProxy(t, t.node.APIURL), t.node.APIToken, t.node.Name, cluster.GetGenesisPath()).CombinedOutput()
 		refusalCount := 0
 		for line := range strings.Lines(string(output)) {
 			if !proofRefusal.MatchString(line) {

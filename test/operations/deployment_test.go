@@ -19,8 +19,10 @@ import (
 	"time"
 
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/internal/tools/devnet"
+	"meridian.example/meridian/test/internal/catchuptest"
 )
 
 const (
@@ -57,7 +59,7 @@ type node struct {
 	listenAddress string
 	// httpAddress is a server's admin_address or a member's api_address.
 	httpAddress string
-	// token and client are set for a member only.
+	// token and client are set for a member only. The client waits while the member is behind.
 	token  string
 	client *client.Client
 	// privateExitCount counts the private processes that the test has ended.
@@ -179,9 +181,12 @@ func (d *deployment) createMember(name string) {
 	n.token = rand.Text()
 	d.writeFile(name+"/api.token", "\ufeff"+n.token+"\r\n\r\n")
 	d.addSettings(name, "key_file = 'node.key'", "data_dir = 'data'", "api_token_file = 'api.token'", "api_address = '"+n.httpAddress+"'")
-	var err error
-	n.client, err = client.New("http://"+n.httpAddress, n.token)
-	d.requireSuccess(err)
+	n.client = catchuptest.WrapClient(n.newClient())
+}
+
+// newClient returns a client that reports every 503.
+func (n *node) newClient() *client.Client {
+	return must.Get(client.New("http://"+n.httpAddress, n.token))
 }
 
 func (d *deployment) addSettings(name string, lines ...string) {

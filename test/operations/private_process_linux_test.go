@@ -113,7 +113,7 @@ func TestFrozenPublicProcessCausesNoStaleAnswer(t *testing.T) {
 	d.saveEntry("carrier", "before the freeze")
 	d.requireSuccess(syscall.Kill(carrier.GetPID(), syscall.SIGSTOP))
 	d.saveEntry("customs", "during the freeze", "carrier")
-	_, err := carrier.client.ReadInbox(t.Context(), client.InboxQuery{})
+	_, err := carrier.newClient().ReadInbox(t.Context(), client.InboxQuery{})
 	testutil.RequireEqual(t, "status of the inbox", client.GetStatusCode(err), http.StatusServiceUnavailable)
 	d.requireSuccess(carrier.Resume())
 	d.expectInbox("carrier", "customs: during the freeze")

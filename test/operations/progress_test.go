@@ -9,9 +9,10 @@ import (
 
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/server/admin"
+	"meridian.example/meridian/test/internal/catchuptest"
 )
 
-var httpClient = &http.Client{Timeout: timeoutRounds * roundDuration}
+var httpClient = &http.Client{Transport: catchuptest.Transport{Base: http.DefaultTransport}, Timeout: timeoutRounds * roundDuration}
 
 // fetchText returns the body of a GET request, or an error unless its status is 200.
 func (n *node) fetchText(path string) (string, error) {

@@ -153,7 +153,7 @@ func TestForkStopsNodesUntilOperatorsResolveIt(t *testing.T) {
 	d.waitForHeight(height + 1)
 	d.startNodes(witness)
 	d.waitForAlarm("fork", true, all...)
-	_, err := d.nodes[witness].client.GetEntry(d.Context(), lost.ID, 0)
+	_, err := d.nodes[witness].newClient().GetEntry(d.Context(), lost.ID, 0)
 	testutil.RequireEqual(t, "status of the entry's request", client.GetStatusCode(err), http.StatusServiceUnavailable)
 
 	d.stopNodes(all...)
