@@ -155,7 +155,7 @@ func TestReplicasKeepAWindowAndAColdArchive(t *testing.T) {
 	testutil.RequireEqual(t, "first imported height", c.runStoreCommand("import", directory+"/second", directory+"/imported").Ledger.FirstHeight, 1)
 
 	t.Log("A member with an empty disk finds its record and its receipt in blocks that only archives have.")
-	c.requireSuccess(recipient.Kill())
+	c.requireSuccess(recipient.KillWithChildren())
 	for _, name := range []string{datadir.LedgerName, datadir.InboxName} {
 		c.requireSuccess(os.RemoveAll(filepath.Join(recipient.DataDirectory, name)))
 	}

@@ -57,7 +57,8 @@ func TestWebhookSkipsNoRecordAcrossKills(t *testing.T) {
 		c.requireSuccess(c.Start())
 	}
 	waitForDeliveries(len(expected))
-	c.requireSuccess(recipient.Kill())
+	c.requireSuccess(recipient.KillWithChildren())
+	receiver.Close() // It waits for a delivery in progress.
 	testutil.RequireEqual(t, "first deliveries", fmt.Sprint(firstDeliveries), fmt.Sprint(expected))
 
 	backup := filepath.Join(t.TempDir(), "backup")

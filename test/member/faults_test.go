@@ -33,7 +33,7 @@ func TestHealthAnswersWhileAStoreIsUnopenable(parent *testing.T) {
 			t.saveSubmission(t.node.Client, client.Submission{Payload: []byte("sent without an inbox"), Recipients: []string{t.node.Name}})
 		}
 		// The paused node cannot create the directory between the two changes.
-		t.requireSuccess(errors.Join(t.node.Pause(), os.Remove(path), os.Rename(path+".intact", path), t.node.Resume()))
+		t.requireSuccess(errors.Join(t.node.PauseAndWait(), os.Remove(path), os.Rename(path+".intact", path), t.node.Resume()))
 		t.runCommand("search")
 	}
 	testutil.RequireEqual(t, "record count", t.runCommand("inbox --query without --count"), "1\n")

@@ -50,7 +50,7 @@ func TestAPIAddressStaysBoundWithoutPrivateProcess(t *testing.T) {
 	carrier := d.nodes["carrier"]
 	d.startNodes("carrier")
 	d.waitForHealthResponse()
-	d.requireSuccess(carrier.Pause())
+	d.requireSuccess(carrier.PauseAndWait())
 	d.endPrivateProcess(syscall.SIGKILL)
 	if _, err := net.Listen("tcp", carrier.httpAddress); !errors.Is(err, syscall.EADDRINUSE) {
 		t.Fatalf("listening on api_address returns %v, expected EADDRINUSE", err)

@@ -39,7 +39,7 @@ func TestWrongOrMissingDirectoryIsRefused(t *testing.T) {
 	t.Parallel()
 	d := startDeployment(t)
 	d.saveEntry("customs", "before the faults", "terminal")
-	d.requireSuccess(d.nodes["customs"].Pause())
+	d.requireSuccess(d.nodes["customs"].PauseAndWait())
 	d.requireSuccess(os.RemoveAll(d.getPath("customs/data")))
 	d.requireSuccess(d.nodes["customs"].Resume())
 	for range 3 {

@@ -26,6 +26,7 @@ func listReplicasWithNumber(number string) (names []string) {
 // takeSnapshots copies data directories as a hypervisor does, with the consensus state.
 func (d *deployment) takeSnapshots(names ...string) {
 	d.controlNodes((*devnet.Process).Pause, names...)
+	d.controlNodes((*devnet.Process).PauseAndWait, names...)
 	for _, name := range names {
 		d.requireSuccess(exec.CommandContext(d.Context(), "cp", "-a", d.getPath(name+"/data"), d.getPath(name+"/snapshot")).Run())
 	}

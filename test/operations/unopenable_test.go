@@ -30,7 +30,7 @@ func TestUnopenableFilesKeepCoverTraffic(t *testing.T) {
 			return nil
 		})
 		// The paused node cannot create the directory between these two calls.
-		d.requireSuccess(d.nodes[name].Pause())
+		d.requireSuccess(d.nodes[name].PauseAndWait())
 		d.requireSuccess(os.Remove(path))
 		d.requireSuccess(os.Rename(path+".intact", path))
 		d.requireSuccess(d.nodes[name].Resume())

@@ -152,7 +152,7 @@ func (p *Process) GetFailure() error {
 	return nil
 }
 
-// ListPIDs returns GetPID and the IDs of its children, such as a member's private process, or nil
+// ListPIDs returns GetPID and the IDs of its live children, such as a member's private process, or nil
 // if the process is not running.
 func (p *Process) ListPIDs() []int {
 	if !p.IsRunning() {
@@ -163,6 +163,22 @@ func (p *Process) ListPIDs() []int {
 
 // Pause freezes the process and its children with SIGSTOP.
 func (p *Process) Pause() error { return p.sendSignal(syscall.SIGSTOP) }
+
+// PauseAndWait is like Pause, but also waits until every thread has stopped. A thread first completes
+// its system call, which may change a file.
+func (p *Process) PauseAndWait() error {
+	if err := p.Pause(); err != nil {
+		return err
+	}
+	return p.waitForThreadStates("TZ")
+}
+
+// waitForThreadStates waits until each thread of the process and its children has one of states, as in proc(5).
+func (p *Process) waitForThreadStates(states string) error {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	defer cancel()
+	return WaitUntil(ctx, func() bool { return hasOnlyThreadStates(p.GetPID(), states) })
+}
 
 // Resume continues a paused process.
 func (p *Process) Resume() error { return p.sendSignal(syscall.SIGCONT) }
@@ -183,9 +199,7 @@ func (p *Process) KillWithChildren() error {
 	if err := p.Kill(); err != nil || p.GetPID() == 0 {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
-	defer cancel()
-	return WaitUntil(ctx, func() bool { return !isGroupRunning(p.GetPID()) })
+	return p.waitForThreadStates("Z")
 }
 
 // Stop is like Kill, but sends SIGTERM first and allows 10 seconds.

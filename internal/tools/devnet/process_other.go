@@ -18,4 +18,4 @@ func signalProcessGroup(leader *os.Process, signal syscall.Signal) error {
 
 func listChildren(int) []int { return nil }
 
-func isGroupRunning(int) bool { return false }
+func hasOnlyThreadStates(int, string) bool { return true }
