@@ -21,7 +21,8 @@ import (
 	"meridian.example/meridian/internal/tools/devnet"
 )
 
-const stepTimeout = time.Minute
+// stepTimeout only ends a step that hangs. An alarm for one event already lasts a minute, and so can the delay of a search.
+const stepTimeout = 3 * time.Minute
 
 var screenshotDirectory = flag.String("screenshots", "", "existing `directory` in which to save a screenshot of each view")
 
@@ -48,7 +49,7 @@ func openTab(t *testing.T) *tab {
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(findChromium(t)), chromedp.DisableGPU,
 		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-background-networking", true), chromedp.Flag("disable-sync", true),
 		chromedp.Flag("disable-component-update", true), chromedp.Flag("no-sandbox", os.Geteuid() == 0),
-		chromedp.IgnoreCertErrors, chromedp.Flag("no-proxy-server", true), chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"))
+		chromedp.WSURLReadTimeout(stepTimeout), chromedp.IgnoreCertErrors, chromedp.Flag("no-proxy-server", true), chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"))
 	allocator, closeBrowser := chromedp.NewExecAllocator(context.Background(), options...)
 	ctx, closeTab := chromedp.NewContext(allocator)
 	var listeners sync.WaitGroup

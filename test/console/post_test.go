@@ -317,8 +317,8 @@ func (f *fixture) checkLostResponse(body string, isClockFrozen bool) {
 	f.postText("member-2, member-0", body)
 	f.waitForText("#post-error", "did not answer")
 	first := (<-requests).Items[0]
-	if age := f.requireSubmissions(2, body, 1)[0].SubmissionTime.Sub(first.FirstSubmissionTime); age < 0 || age > stepTimeout {
-		f.Errorf("first_submission_time precedes the submission by %v, expected 0 to %v", age, stepTimeout)
+	if age := f.requireSubmissions(2, body, 1)[0].SubmissionTime.Sub(first.FirstSubmissionTime); age < 0 || age > time.Minute {
+		f.Errorf("first_submission_time precedes the submission by %v, expected 0 to %v", age, time.Minute)
 	}
 	storedTime := runAction(f.tab, chromedp.Evaluate[string](
 		`JSON.parse(Object.entries(localStorage).find(([key]) => key.startsWith("meridian-unconfirmed"))[1]).postTime`))

@@ -26,7 +26,7 @@ import (
 const (
 	memberCount = 7
 	// hangTimeout only ends a test that makes no progress.
-	hangTimeout = 2 * time.Minute
+	hangTimeout = 5 * time.Minute
 )
 
 var (

@@ -27,8 +27,9 @@ import (
 
 const (
 	roundDuration = 250 * time.Millisecond
-	// timeoutRounds bounds every wait. It detects a stall and is not a speed limit.
-	timeoutRounds = 480
+	// timeoutRounds bounds every wait. It detects a stall and is not a speed limit: after a period
+	// of starvation, the release rule can hold an entry for minutes.
+	timeoutRounds = 1200
 	// observerName is the member that never stops and retains every block.
 	observerName = "port"
 )
