@@ -123,10 +123,10 @@ func TestReplicasKeepAWindowAndAColdArchive(t *testing.T) {
 	c.waitUntil(func() bool {
 		return c.readMetric(separate, firstHeightMetric) > float64(saved.Height) && c.getHealth().Height > 660
 	})
+	c.waitUntil(func() bool {
+		return c.readMetric(shared, `meridian_alarms_total\{group="unknown",kind="cold_archive"\}`) > 0
+	})
 	testutil.RequireEqual(t, "first height without the archive", c.readMetric(shared, firstHeightMetric), 1)
-	if metrics := c.readAdminPage(shared, "/metrics"); !regexp.MustCompile(`meridian_alarms_total\{.*kind="cold_archive".*\} [1-9]`).MatchString(metrics) {
-		t.Error("the replica has raised no alarm cold_archive")
-	}
 	c.requireSuccess(objectStore.Start())
 	for _, server := range c.Servers {
 		c.waitUntil(func() bool { return c.readMetric(server, firstHeightMetric) > float64(saved.Height) })

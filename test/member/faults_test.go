@@ -22,7 +22,11 @@ func TestHealthAnswersWhileAStoreIsUnopenable(parent *testing.T) {
 		path := filepath.Join(t.node.DataDirectory, name)
 		t.restartNode(func() { t.requireSuccess(errors.Join(os.Rename(path, path+".intact"), os.WriteFile(path, nil, 0o600))) })
 		t.waitUntilReady()
-		t.expectResponse("/v1/health", http.StatusOK, `"kind":"`+name+`"`)
+		t.waitUntil(func() bool { // The node can be writable before it has tried to open the store.
+			code, health := t.fetchText("/v1/health")
+			testutil.RequireEqual(t, "status of /v1/health", code, http.StatusOK)
+			return strings.Contains(health, `"kind":"`+name+`"`)
+		})
 		t.expectResponse("/metrics", http.StatusOK, "meridian_build_info")
 		t.expectResponse("/v1/"+name, http.StatusServiceUnavailable, "the "+name+" is not open")
 		t.expectResponse("/v1/"+otherName, http.StatusOK, "records")

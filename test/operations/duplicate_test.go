@@ -91,6 +91,7 @@ func TestFileIsPostedOnceAfterLostDiskAndRotation(t *testing.T) {
 	d.writeFile("events.jsonl", events.String())
 	const submit = "submit events.jsonl --config carrier/settings.toml --to terminal --split jsonl --wait"
 	d.runCommand(submit)
+	d.waitForEmptyOutbox("carrier") // The observer then has the last record's block.
 	height := d.getHeight() + 1
 	d.destroyDisks("carrier")
 	d.runCommand("key rotate terminal/node.key")

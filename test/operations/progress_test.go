@@ -104,6 +104,16 @@ func (d *deployment) waitForHeight(minHeight uint64) (height uint64) {
 	return height
 }
 
+// waitForLastBlock waits, once rounds have stopped, until the observer has every block of the named replicas.
+func (d *deployment) waitForLastBlock(replicas ...string) {
+	d.Helper()
+	for _, name := range replicas {
+		status, err := d.nodes[name].fetchStatus()
+		d.requireSuccess(err)
+		d.waitForHeight(status.Height)
+	}
+}
+
 func (d *deployment) waitForBlocks(count uint64) {
 	d.Helper()
 	d.waitForHeight(d.getHeight() + count)

@@ -80,6 +80,7 @@ func TestRolledBackReplicasLoseNothing(t *testing.T) {
 		d.restoreSnapshots(rolledBack...)
 		// No member protects a block that a replica freezes with before its release.
 		d.waitForRounds(2)
+		d.waitForLastBlock(frozen...)
 		d.controlNodes((*devnet.Process).Pause, frozen...)
 		d.startNodes(slices.Concat(rolledBack, killed)...)
 	})

@@ -35,6 +35,9 @@ type storedOutbox struct {
 	partlySaved []*storedRecord
 	// oldPages are the recipients' inboxes before the upgrade.
 	oldPages map[string]client.InboxPage
+	// isSaved has the IDs of the entries from the first submission up to scannedHeight.
+	isSaved       map[ledger.Hash]bool
+	scannedHeight uint64
 }
 
 // submitRecords submits count records with randomSize incompressible bytes each, as a batch if there are several.
@@ -92,11 +95,14 @@ func (o *storedOutbox) cancelRecord(r *storedRecord) {
 // countSavedEntries returns the number of the entries of r that the ledger has, and of all.
 func (o *storedOutbox) countSavedEntries(r *storedRecord) (savedCount, entryCount int) {
 	entryIDs := o.getStatus(r).EntryIDs
-	for offset := range o.getHeight() {
-		for _, entry := range o.getBlock(offset + 1).Entries {
-			if slices.Contains(entryIDs, entry.ID) {
-				savedCount++
-			}
+	for height := o.getHeight(); o.scannedHeight < height; o.scannedHeight++ {
+		for _, entry := range o.getBlock(o.scannedHeight + 1).Entries {
+			o.isSaved[entry.ID] = true
+		}
+	}
+	for _, id := range entryIDs {
+		if o.isSaved[id] {
+			savedCount++
 		}
 	}
 	return savedCount, len(entryIDs)
@@ -104,7 +110,7 @@ func (o *storedOutbox) countSavedEntries(r *storedRecord) (savedCount, entryCoun
 
 // fillOutbox runs under the earlier release, which must stop saving blocks straight after it.
 func (d *deployment) fillOutbox() *storedOutbox {
-	o := &storedOutbox{deployment: d, oldPages: map[string]client.InboxPage{}}
+	o := &storedOutbox{deployment: d, oldPages: map[string]client.InboxPage{}, isSaved: map[ledger.Hash]bool{}, scannedHeight: d.getHeight()}
 	o.submitRecords(1, 900, "", storedRecipients...)
 	o.submitRecords(12, 40, "", storedRecipients...)
 	d.waitForEmptyOutbox(observerName)
@@ -124,24 +130,30 @@ func (d *deployment) fillOutbox() *storedOutbox {
 	}
 	o.cancelRecord(o.records[len(o.records)-2])
 	o.cancelRecord(o.submitRecords(10, 40, "", storedRecipients[0])[4])
-	o.waitUntil(func() error {
-		if savedCount, _ := o.countSavedEntries(pack[0]); savedCount == 0 {
-			return fmt.Errorf("no entry of the pack of %s is saved", pack[0].IdempotencyKey)
-		}
-		return nil
-	})
+	o.waitForFirstEntry(pack[0])
 	o.partlySaved = append(o.submitRecords(1, 30_000, "document", storedRecipients...), pack[0])
 	o.submitRecords(1, 40, "document", storedRecipients[1])
 	o.submitRecords(3, 40, "document", storedRecipients...)
-	d.waitForHeight(d.getHeight() + 2)
+	o.waitForFirstEntry(o.partlySaved[0])
 	return o
+}
+
+func (o *storedOutbox) waitForFirstEntry(r *storedRecord) {
+	o.Helper()
+	o.waitUntil(func() error {
+		if savedCount, _ := o.countSavedEntries(r); savedCount == 0 {
+			return fmt.Errorf("no entry of %s is saved", r.IdempotencyKey)
+		}
+		return nil
+	})
 }
 
 // requirePartlySaved runs once the earlier release has stopped saving blocks.
 func (o *storedOutbox) requirePartlySaved() {
 	for _, r := range o.partlySaved {
-		if savedCount, entryCount := o.countSavedEntries(r); savedCount == 0 || savedCount == entryCount {
-			o.Fatalf("the ledger has %d of the %d entries of %s, expected some but not all", savedCount, entryCount, r.IdempotencyKey)
+		savedCount, entryCount := o.countSavedEntries(r)
+		if o.Logf("the ledger has %d of the %d entries of %s", savedCount, entryCount, r.IdempotencyKey); savedCount == 0 || savedCount == entryCount {
+			o.Fatal("expected some of the entries, but not all")
 		}
 	}
 }

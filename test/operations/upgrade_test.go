@@ -150,7 +150,7 @@ func (r release) checkUpgrade(t *testing.T) {
 	uncertified := d.submitEntry("carrier", uncertifiedPayload)
 	lastBodies := d.submitUntilLogged(uncertifiedPayload, "west-1")
 	d.waitForLogText(uncertifiedPayload, listReplicaNames("west")...)
-	d.waitForRounds(1)
+	d.waitForLastBlock(replicas...)
 	if r.hasPacks {
 		stored.requirePartlySaved()
 	}

@@ -27,6 +27,7 @@ type workload struct {
 	isStopping atomic.Bool
 	// acceptedCount belongs to task while that runs.
 	acceptedCount int
+	hasAccepted   atomic.Bool
 }
 
 func (w *workload) buildSubmission(index int) client.Submission {
@@ -42,6 +43,7 @@ func (w *workload) submitEntries(ctx context.Context) error {
 		if status, err := w.member.client.GetStatus(ctx); submitErr != nil || err == nil && status.QueuedCount < maxQueuedCount {
 			if _, submitErr = w.member.client.Submit(ctx, w.buildSubmission(w.acceptedCount)); submitErr == nil {
 				w.acceptedCount, failureCount = w.acceptedCount+1, 0
+				w.hasAccepted.Store(true)
 			} else if failureCount++; failureCount > timeoutRounds && w.isStopping.Load() {
 				return submitErr
 			}
@@ -53,7 +55,7 @@ func (w *workload) submitEntries(ctx context.Context) error {
 	return nil
 }
 
-// startLoad starts or resumes the workloads of members.
+// startLoad starts or resumes the workloads of members, and waits until each has had an entry accepted.
 func (d *deployment) startLoad(members ...string) {
 	for _, name := range members {
 		if d.workloads[name] == nil {
@@ -62,6 +64,14 @@ func (d *deployment) startLoad(members ...string) {
 		w := d.workloads[name]
 		w.isStopping.Store(false)
 		w.task.Go(func() error { return w.submitEntries(d.Context()) })
+	}
+	for _, name := range members {
+		d.waitUntil(func() error {
+			if !d.workloads[name].hasAccepted.Load() {
+				return fmt.Errorf("%s has accepted no entry", name)
+			}
+			return nil
+		})
 	}
 }
 
@@ -92,9 +102,7 @@ func (d *deployment) checkLedger() {
 	expected, saved, entryCount := map[string][]string{}, map[string][]string{}, 0
 	for name, w := range d.workloads {
 		d.waitForEmptyOutbox(name)
-		if entryCount += w.acceptedCount; w.acceptedCount == 0 {
-			d.Errorf("%s accepted no entry", name)
-		}
+		entryCount += w.acceptedCount
 		for index := range w.acceptedCount {
 			submission := w.buildSubmission(index)
 			expected[submission.OrderingKey] = append(expected[submission.OrderingKey], string(submission.Payload))
