@@ -2,6 +2,7 @@ package console_test
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"os"
@@ -15,6 +16,7 @@ import (
 	"github.com/chromedp/cdproto/browser"
 	"github.com/chromedp/cdproto/emulation"
 	"github.com/chromedp/cdproto/network"
+	"github.com/chromedp/cdproto/page"
 	"github.com/chromedp/chromedp"
 
 	"meridian.example/meridian/internal/testutil"
@@ -48,7 +50,7 @@ func findChromium(t *testing.T) string {
 func openTab(t *testing.T) *tab {
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(findChromium(t)), chromedp.DisableGPU,
 		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-background-networking", true), chromedp.Flag("disable-sync", true),
-		chromedp.Flag("disable-component-update", true), chromedp.Flag("no-sandbox", os.Geteuid() == 0),
+		chromedp.Flag("disable-component-update", true), chromedp.Flag("allow-pre-commit-input", true), chromedp.Flag("no-sandbox", os.Geteuid() == 0),
 		chromedp.WSURLReadTimeout(stepTimeout), chromedp.IgnoreCertErrors, chromedp.Flag("no-proxy-server", true), chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"))
 	allocator, closeBrowser := chromedp.NewExecAllocator(context.Background(), options...)
 	ctx, closeTab := chromedp.NewContext(allocator)
@@ -114,18 +116,25 @@ func (b *tab) clickElement(selector string) {
 	b.Helper()
 	selector += `:not([aria-disabled="true"], [aria-busy="true"])`
 	b.waitForCondition(fmt.Sprintf(`!!document.querySelector(%q)?.checkVisibility({visibilityProperty: true})`, selector))
-	// A refresh can move the element between the measurement of its position and the click. Such a click
-	// is discarded and repeated.
+	// A refresh can move or replace the element between the measurement of its position and the click.
+	// Such a click is discarded and repeated.
 	if waitUntil(b.T, func() bool {
-		b.runScript(fmt.Sprintf(`window.pendingClick?.abort()
+		center := runAction(b, chromedp.Evaluate[[]float64](fmt.Sprintf(`window.pendingClick?.abort()
 			window.pendingClick = new AbortController()
 			addEventListener("click", (event) => {
 				if (event.target.closest(%[1]q)) return pendingClick.abort()
 				event.preventDefault()
 				event.stopImmediatePropagation()
-			}, {capture: true, signal: pendingClick.signal})
-			document.querySelector(%[1]q).scrollIntoView({block: "center"})`, selector))
-		runAction(b, chromedp.Click(chromedp.CSS(selector)))
+			}, {capture: true, signal: pendingClick.signal});
+			[document.querySelector(%[1]q)].flatMap((element) => {
+				element?.scrollIntoView({block: "center"})
+				const box = element?.getClientRects()[0]
+				return box ? [box.x + box.width / 2, box.y + box.height / 2] : []
+			})`, selector)))
+		if len(center) == 0 {
+			return false
+		}
+		runAction(b, chromedp.MouseClickXY(center[0], center[1]))
 		return runAction(b, chromedp.Evaluate[bool](`window.pendingClick?.signal.aborted ?? true`))
 	}) != nil {
 		b.Fatalf("no click reaches %s within %v", selector, stepTimeout)
@@ -140,6 +149,12 @@ func (b *tab) typeText(selector, text string) {
 func (b *tab) runScript(script string) {
 	b.Helper()
 	runAction(b, chromedp.Evaluate[chromedp.Void](script+"; undefined"))
+}
+
+// awaitPromise evaluates expression, and waits until the promise that it returns is fulfilled.
+func (b *tab) awaitPromise(expression string) {
+	b.Helper()
+	runAction(b, chromedp.Evaluate[chromedp.Void](expression+".then(() => {})", chromedp.EvalAwaitPromise))
 }
 
 func (b *tab) setValue(selector, value string) {
@@ -159,12 +174,12 @@ func (b *tab) chooseFile(name string, content []byte) string {
 	return path
 }
 
-// loadPage runs a navigation, and waits for its document. chromedp alone stops waiting if the previous page
-// calls history.replaceState, as the console does after a scroll.
-func (b *tab) loadPage(navigation chromedp.Action[chromedp.Void]) {
+// loadPage starts a navigation, and waits for its document. The actions of chromedp follow the browser's
+// events instead, and mistake those of the previous page's history.replaceState for the end.
+func (b *tab) loadPage(startNavigation func(context.Context) error) {
 	b.Helper()
 	b.runScript(`window.isPreviousPage = true`)
-	runAction(b, navigation)
+	runAction(b, chromedp.Func(func(ctx context.Context, _ *chromedp.Target) error { return startNavigation(ctx) }))
 	var lastErr error
 	if waitUntil(b.T, func() (isLoaded bool) {
 		ctx, cancel := context.WithTimeout(b.ctx, stepTimeout)
@@ -177,9 +192,23 @@ func (b *tab) loadPage(navigation chromedp.Action[chromedp.Void]) {
 	}
 }
 
+func (b *tab) openURL(url string) {
+	b.Helper()
+	b.loadPage(func(ctx context.Context) error {
+		result, err := chromedp.Call(ctx, page.Navigate, page.NavigateParams{URL: url})
+		if err == nil && result.ErrorText != "" {
+			return errors.New(result.ErrorText)
+		}
+		return err
+	})
+}
+
 func (b *tab) reloadPage() {
 	b.Helper()
-	b.loadPage(chromedp.Reload())
+	b.loadPage(func(ctx context.Context) error {
+		_, err := chromedp.Call(ctx, page.Reload, page.ReloadParams{})
+		return err
+	})
 	b.waitForText("#navigation", "Overview")
 }
 

@@ -25,6 +25,6 @@ func testConfirmationBeforeBrowserCrash(f *fixture) {
 	}
 	postAfterCrash("accepted")
 	// The loss of IndexedDB confirms no post.
-	f.runScript(`void indexedDB.deleteDatabase("meridian")`)
+	f.awaitPromise(`new Promise((resolve) => { indexedDB.deleteDatabase("meridian").onsuccess = resolve })`)
 	postAfterCrash("one copy of this post")
 }

@@ -10,8 +10,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/chromedp/chromedp"
-
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/cli"
 	"meridian.example/meridian/internal/testutil"
@@ -36,8 +34,9 @@ type fixture struct {
 	cluster *devnet.Cluster
 	// tokens has the restricted tokens of member 0, by permission.
 	tokens map[string]string
-	// proxy is that of the latest openPage.
+	// proxy is that of the latest openPage, and ports holds the addresses of all earlier ones.
 	proxy *faultProxy
+	ports *devnet.PortReservation
 }
 
 func TestConsole(t *testing.T) {
@@ -54,7 +53,8 @@ func TestConsole(t *testing.T) {
 	catchuptest.WrapMembers(cluster.Members)
 	tokens := addRestrictedTokens(t, cluster.Members[0])
 	testutil.RequireSuccess(t, cluster.Start())
-	sharedTab := openTab(t)
+	sharedTab, ports := openTab(t), new(devnet.PortReservation)
+	defer ports.Release()
 	ctx, cancel := context.WithTimeout(t.Context(), stepTimeout)
 	defer cancel()
 	testutil.RequireSuccess(t, cluster.WaitUntilReady(ctx))
@@ -69,6 +69,7 @@ func TestConsole(t *testing.T) {
 		{"publishing", testPublishing},
 		{"file posts", testFilePosts},
 		{"custody", testCustody},
+		{"saved files and chart", testSavedFiles},
 		{"documents and sharing", testDocumentsAndSharing},
 		{"changed file", testChangedFile},
 		{"slow post", testSlowPost},
@@ -80,7 +81,6 @@ func TestConsole(t *testing.T) {
 		{"failed public post", testFailedPublicPost},
 		{"refused cancellation", testRefusedCancellation},
 		{"unsaved states", testUnsavedStates},
-		{"saved files and chart", testSavedFiles},
 		{"stable pages", testStablePages},
 		{"search and disclosure", testSearchAndDisclosure},
 		{"text display", testTextDisplay},
@@ -119,7 +119,7 @@ func TestConsole(t *testing.T) {
 			}
 			subtestTab := *sharedTab
 			subtestTab.T = t
-			subtest.run(&fixture{tab: &subtestTab, cluster: cluster, tokens: tokens})
+			subtest.run(&fixture{tab: &subtestTab, cluster: cluster, tokens: tokens, ports: ports})
 		})
 	}
 }
@@ -140,8 +140,8 @@ func addRestrictedTokens(t *testing.T, member *devnet.Member) map[string]string 
 // openPage loads a member's console through a new proxy, whose origin has empty storage.
 func (f *fixture) openPage(memberIndex int, fragment string) {
 	f.Helper()
-	f.proxy = startProxy(f.T, f.cluster.Members[memberIndex].APIURL)
-	f.loadPage(chromedp.Navigate(f.proxy.url + "/" + fragment))
+	f.proxy = startProxy(f.T, f.ports, f.cluster.Members[memberIndex].APIURL)
+	f.openURL(f.proxy.url + "/" + fragment)
 }
 
 // openConsole signs in with all permissions.

@@ -53,8 +53,11 @@ func testAlarmTexts(f *fixture) {
 	kindsByTitle := map[string]string{}
 	for index, alarm := range alarms {
 		notice := fmt.Sprintf("#alarms > :nth-child(%d)", index+1)
-		f.waitForExactText(notice+" small", alarm.Kind+": "+alarm.Message)
-		title := f.getText(notice + " strong")
+		var title string // One slow answer replaces the notices, so both texts are read at once.
+		f.waitForMatch(notice+" :is(strong, small)", alarm.Kind+": "+alarm.Message, func(text, expected string) bool {
+			title, text, _ = strings.Cut(text, "|")
+			return text == expected
+		})
 		if title == "" || kindsByTitle[title] != "" || strings.Contains(title, "unknown alarm") != (alarm.Kind == unknownKind) {
 			f.Errorf("alarm %s has the title %q, expected one of its own in ALARM_TEXTS", alarm.Kind, title)
 		}
@@ -79,6 +82,7 @@ func testReasonTexts(f *fixture) {
 	}
 	f.openConsole(0)
 	modifyResponses(f.proxy, "/v1/outbox", func(page *client.RecordPage) { page.Records, page.Count = records, new(len(records)) })
+	f.holdRequests("/v1/batch/status") // The first refresh would show every row as unknown.
 	f.openView("outbox")
 	f.waitForText("#records", "Queued")
 	for index, text := range strings.Split(f.getText("#records .status"), "|") {
@@ -94,7 +98,9 @@ func testReasonTexts(f *fixture) {
 func testCatchingUp(f *fixture) {
 	f.saveRecords(0, 0, "after catching up")
 	f.openConsole(0)
-	modifyResponses(f.proxy, "/v1/health", func(health *client.Health) { health.IsCaughtUp, health.BehindCause = false, "verified round 3 of 90" })
+	modifyResponses(f.proxy, "/v1/health", func(health *client.Health) {
+		health.IsCaughtUp, health.BehindCause, health.Alarms = false, "verified round 3 of 90", []client.Alarm{}
+	})
 	for _, path := range []string{"/v1/inbox", "/v1/batch"} {
 		f.proxy.setHandler(path, func(w http.ResponseWriter, _ *http.Request) {
 			writeNodeError(w, http.StatusServiceUnavailable, "verified round 3 of 90")

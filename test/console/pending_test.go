@@ -9,8 +9,6 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/chromedp/chromedp"
-
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/test/internal/proxytest"
@@ -60,7 +58,7 @@ func testDisclosureCountOmitsPublicPosts(f *fixture) {
 func testTextReplacedDuringPost(f *fixture) {
 	f.openConsole(2)
 	release := f.holdRequests("/v1/batch")
-	f.postText("member-2", "replaced first")
+	f.startTextPost("member-2", "replaced first")
 	f.setValue("#body", "replaced second")
 	f.runScript(`document.querySelector("#post-button").click()`)
 	f.waitForText("#post-error", "This one was not sent")
@@ -80,11 +78,11 @@ func testGatewayAnswersBehindNginx(f *fixture) {
 	directory := f.TempDir()
 	proxytest.WriteCertificate(f.T, filepath.Join(directory, "proxy"))
 	_, address := proxytest.StartNginx(f.T, directory, f.proxy.url)
-	f.loadPage(chromedp.Navigate("https://" + address + "/#token=" + f.cluster.Members[2].APIToken))
+	f.openURL("https://" + address + "/#token=" + f.cluster.Members[2].APIToken)
 	f.postText("no-such-member", "refused")
 	f.waitForText("#post-error", "The node refused this")
 	f.checkGatewayAnswers("nginx")
-	f.loadPage(chromedp.Navigate(f.proxy.url))
+	f.openURL(f.proxy.url)
 }
 
 // checkGatewayAnswers replaces the node's acknowledgement by a gateway's own JSON.
@@ -119,6 +117,7 @@ func testStaleViewEndsWithOutage(f *fixture) {
 	f.clickElement("#records-stale")
 	f.waitForExactText("#records pre", "outage passed")
 	f.proxy.clearHandlers()
+	f.waitForExactText("#node-state", "Ready") // An alarm would hide that the page has yet to see the new health.
 	f.waitForCondition(`!/catching up/i.test(document.body.innerText)`)
 	f.proxy.setHandler("/v1/disclosure", func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Query().Has("stale") {
@@ -167,7 +166,7 @@ func testConfirmationInAnotherTab(f *fixture) {
 
 	other := *f
 	other.tab = f.openSecondTab()
-	runAction(other.tab, chromedp.Navigate(f.proxy.url+"/#token="+f.cluster.Members[2].APIToken))
+	other.openURL(f.proxy.url + "/#token=" + f.cluster.Members[2].APIToken)
 	other.postText("member-2", body)
 	other.waitForText("#post-result", "one copy of this post")
 	f.waitForText("#unconfirmed", "was confirmed in another tab")

@@ -2,6 +2,7 @@ package console_test
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -30,10 +31,23 @@ func formatTime(value time.Time) string {
 	return strings.TrimSuffix(value.UTC().Format(time.DateTime+".000"), ".000") + " UTC"
 }
 
-// postText submits the form, and does not wait for the response.
+// waitForIdleForm waits until the form is shown, and has handled any response. Signing in clears the form, and
+// so does a response, which can follow the post's row because it waits for the browser's disk.
+func (f *fixture) waitForIdleForm() {
+	f.Helper()
+	f.waitForText("#post-button:not([aria-busy])", "P")
+}
+
+// postText submits the form, and waits until the page has handled the response or its absence.
 func (f *fixture) postText(recipients, text string) {
 	f.Helper()
-	f.waitForText("#post-button", "P") // Signing in clears the form, and then shows it.
+	f.startTextPost(recipients, text)
+	f.waitForIdleForm()
+}
+
+func (f *fixture) startTextPost(recipients, text string) {
+	f.Helper()
+	f.waitForIdleForm()
 	f.setValue("#recipients", recipients)
 	f.setValue("#body", text)
 	f.clickElement("#post-button")
@@ -42,6 +56,13 @@ func (f *fixture) postText(recipients, text string) {
 // postFile is postText for the result of chooseFile.
 func (f *fixture) postFile(recipients string) {
 	f.Helper()
+	f.startFilePost(recipients)
+	f.waitForIdleForm()
+}
+
+func (f *fixture) startFilePost(recipients string) {
+	f.Helper()
+	f.waitForIdleForm()
 	f.setValue("#recipients", recipients)
 	f.clickElement("#post-button")
 }
@@ -180,7 +201,8 @@ func generateLargestFile() []byte {
 	return content
 }
 
-// testFilePosts does not wait for the 11 rounds that save its files. testSavedFiles checks them later.
+// testFilePosts does not wait for the 11 rounds that save its files. testSavedFiles must follow soon, because
+// the chart ends 120 rounds back.
 func testFilePosts(f *fixture) {
 	f.openConsole(3)
 	f.waitForExactText("#posts-summary", "0 entries")
@@ -213,11 +235,32 @@ func testSavedFiles(f *fixture) {
 	f.waitForExactText("#posts-summary", fmt.Sprint(entryCount, " entries"))
 	f.reloadPage()
 	f.waitForExactText("#posts-summary", fmt.Sprint(entryCount, " entries"))
-	f.expectTrue(`new Set([...document.querySelectorAll("#upload-chart div")].map((bar) => bar.style.height).filter((h) => h !== "0%")).size === 1`)
+	f.expectConstantUpload(f.cluster.Members[3].Client)
 	f.checkLayout("overview")
 	f.openView("inbox")
 	if !bytes.Equal(f.downloadFile(selectRow(records[0].ID)+" .download", "record-"+records[0].ID.String()), generateLargestFile()) {
 		f.Error("the downloaded record differs from the posted file")
+	}
+}
+
+// expectConstantUpload requires equal bars for rounds with and without entries. A bar may differ only by what
+// the node reports of the network: a miss, a change of workers or requests to standbys.
+func (f *fixture) expectConstantUpload(member *client.Client) {
+	heights := runAction(f.tab, chromedp.Evaluate[map[string]string](
+		`Object.fromEntries([...document.querySelectorAll("#upload-chart div")].map((bar) => [bar.title.split(":")[0], bar.style.height]))`))
+	heightsByKind, roundCounts := map[[2]int]string{}, map[bool]int{}
+	for _, traffic := range must.Get(member.GetHealth(f.Context())).Traffic {
+		kind, height := [2]int{traffic.AbandonedPartCount, traffic.StripeRequestCount}, heights[fmt.Sprint("Round ", traffic.Round)]
+		if !traffic.IsAccepted || height == "" {
+			continue
+		}
+		roundCounts[traffic.SavedEntryCount > 0]++
+		if heightsByKind[kind] = cmp.Or(heightsByKind[kind], height); height != heightsByKind[kind] || height == "0%" {
+			f.Errorf("the bar of %+v has the height %s, expected %s and more than 0%%", traffic, height, heightsByKind[kind])
+		}
+	}
+	if len(roundCounts) != 2 {
+		f.Errorf("the chart has %d accepted rounds with entries and %d without, expected both", roundCounts[true], roundCounts[false])
 	}
 }
 
@@ -250,13 +293,14 @@ func testSlowPost(f *fixture) {
 		case <-f.Context().Done():
 		}
 	})
-	f.postText("member-2", "slow text")
+	f.startTextPost("member-2", "slow text")
 	f.setValue("#body", "next text")
 	release <- struct{}{}
 	f.waitForExactText(latestPost+" pre", "slow text")
+	f.waitForIdleForm()
 
 	f.chooseFile("first.txt", []byte("slow file"))
-	f.postFile("member-2")
+	f.startFilePost("member-2")
 	f.chooseFile("second.txt", []byte("next file"))
 	f.typeText("#post-button", "\r")
 	release <- struct{}{}

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"io"
 	"log"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -11,7 +12,9 @@ import (
 	"sync"
 	"testing"
 
+	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/testutil"
+	"meridian.example/meridian/internal/tools/devnet"
 	"meridian.example/meridian/test/internal/catchuptest"
 )
 
@@ -23,7 +26,8 @@ type faultProxy struct {
 	handlersByPath           sync.Map
 }
 
-func startProxy(t *testing.T, apiURL string) *faultProxy {
+// startProxy takes its address from ports, since the browser keeps the storage of an address that it has seen.
+func startProxy(t *testing.T, ports *devnet.PortReservation, apiURL string) *faultProxy {
 	target, err := url.Parse(apiURL)
 	testutil.RequireSuccess(t, err)
 	upstream := httputil.NewSingleHostReverseProxy(target)
@@ -32,7 +36,8 @@ func startProxy(t *testing.T, apiURL string) *faultProxy {
 	directUpstream := *upstream
 	upstream.Transport = catchuptest.Transport{Base: http.DefaultTransport}
 	proxy := &faultProxy{upstream: upstream, directUpstream: &directUpstream}
-	server := httptest.NewServer(proxy)
+	server := &httptest.Server{Listener: must.Get(net.Listen("tcp", must.Get(ports.ReserveAddress()))), Config: &http.Server{Handler: proxy}}
+	server.Start()
 	t.Cleanup(func() {
 		server.CloseClientConnections()
 		server.Close()

@@ -16,9 +16,13 @@ import (
 	"meridian.example/meridian/internal/testutil"
 )
 
+// openRoute returns once the page has replaced the previous view.
 func (f *fixture) openRoute(format string, arguments ...any) {
 	f.Helper()
-	f.runScript(fmt.Sprintf(`location.hash = %q`, fmt.Sprintf(format, arguments...)))
+	f.awaitPromise(fmt.Sprintf(`new Promise((resolve) => {
+		addEventListener("hashchange", resolve, {once: true})
+		location.hash = %q
+	})`, fmt.Sprintf(format, arguments...)))
 }
 
 func testMatchDisplay(f *fixture) {
