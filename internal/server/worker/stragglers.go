@@ -12,26 +12,31 @@ const (
 	maxStragglerDivisor = 200
 	// Once late parts have stopped arriving, it may leave out one of maxSilentDivisor.
 	maxSilentDivisor = 100
-	// Up to one of maxOverdueDivisor members may be missing if they have missed recent deadlines. More show a shared cause.
+	// Up to one of maxOverdueDivisor members may be missing if they have missed the previous deadline. More show a shared cause.
 	maxOverdueDivisor = 8
-	// A straggler that has missed two deadlines within overdueRounds is not waited for.
-	overdueRounds = 16
-	// stragglerRounds is how long a worker remembers a member that an early close has left out,
-	// and awaitedRounds how long it waits for that member even without its early part.
-	stragglerRounds, awaitedRounds = 64, 8
+	// A member is waited for if it was a straggler in minSlowCount of the last awaitedRounds used rounds.
+	awaitedRounds = 8
+	// The slowest of serversPerGraceInterval servers is about one ReleaseInterval behind the median, and that of any number maxGraceIntervals.
+	serversPerGraceInterval = 12
 )
 
-// straggler is a member whose parts have met the deadline and missed an early close.
+var minSlowCount, maxGraceIntervals, growth = 6, 2, 0
+
+// straggler is a member whose parts have met the deadline, but not the time of an early close.
 type straggler struct {
-	// round is the latest such round. isRepeated is true once two were within awaitedRounds.
-	round      uint64
-	isRepeated bool
+	// rounds are the latest such rounds, newest first.
+	rounds [8]uint64
 	// lackedEarlyPart is true if the worker could not know then that it should wait.
 	lackedEarlyPart bool
-	// latePartRound is the latest closed round whose deadline its late part has met, and overdueRounds
-	// are the latest two in which it has not, newest first.
+	// latePartRound is the latest closed round whose deadline its late part has met.
 	latePartRound uint64
-	overdueRounds [2]uint64
+}
+
+func (s *straggler) addRound(number uint64) {
+	if s.rounds[0] < number {
+		copy(s.rounds[1:], s.rounds[:])
+		s.rounds[0] = number
+	}
 }
 
 // recordStraggler notes a part for the closed round number. The caller holds the mutex.
@@ -40,11 +45,11 @@ func (w *Worker) recordStraggler(member uint32, kind node.Kind, number uint64, n
 	if now.Sub(configuration.RoundStart(number)) >= configuration.Parameters.SubmissionDeadline {
 		return
 	}
-	s, isKnown := w.stragglers[member]
-	if s.round != number {
-		s.round, s.isRepeated, s.lackedEarlyPart = number, s.isRepeated || isKnown && number <= s.round+awaitedRounds, kind == protocol.KindEarlyPart
+	s := w.stragglers[member]
+	if s.rounds[0] < number {
+		s.lackedEarlyPart = kind == protocol.KindEarlyPart
 	}
-	if kind == protocol.KindLatePart {
+	if s.addRound(number); kind == protocol.KindLatePart {
 		s.latePartRound = number
 	}
 	w.stragglers[member] = s
@@ -52,32 +57,31 @@ func (w *Worker) recordStraggler(member uint32, kind node.Kind, number uint64, n
 
 // canCloseEarly reports whether r, the round number, can close at elapsed after its start. Among
 // thousands of members, one is nearly always slow, and waiting for it would delay all others. So
-// the share that may be missing grows with time. It is larger after a silence, in which waiting has
-// gained nothing, and then omits the members that have missed the previous deadline. A member that
-// has met deadlines and missed two early closes is waited for. journal/world-load.md has the figures.
+// a few may be missing, unless one of them is slow in most rounds and would otherwise never take part.
+// journal/critical-path.md has the figures.
 func (w *Worker) canCloseEarly(number uint64, r *round, elapsed time.Duration) bool {
 	parameters := w.identity.Configuration.Parameters
-	earliestClose := parameters.SendWindow + parameters.ReleaseInterval
-	if elapsed < earliestClose {
+	if elapsed < parameters.SendWindow+parameters.ReleaseInterval {
 		return false
 	}
-	previousNumber := w.schedule.FindPreviousRound(number)
+	previousNumber, firstNumber := w.schedule.FindPreviousRound(number), max(1, w.schedule.FindEarlierRound(number, awaitedRounds))
 	previous := w.rounds[previousNumber]
 	wasOverdue := func(member uint32) bool {
 		return previous != nil && !previous.members[member].hasLatePart && w.stragglers[member].latePartRound != previousNumber
 	}
-	missingCount, overdueCount, isAwaited, isOverdueAwaited := len(r.members)-r.arrivedCount, 0, false, false
+	missingCount, overdueCount := len(r.members)-r.arrivedCount, 0
+	var awaited []uint32
 	for member, s := range w.stragglers {
-		if number > s.round+stragglerRounds {
+		if s.rounds[0] < firstNumber {
 			delete(w.stragglers, member)
 			continue
 		}
-		if wasOverdue(member) && s.overdueRounds[0] != previousNumber {
-			s.overdueRounds = [...]uint64{previousNumber, s.overdueRounds[0]}
+		if s.rounds[0] == previousNumber && s.latePartRound != previousNumber && wasOverdue(member) && !s.lackedEarlyPart {
+			s.rounds[copy(s.rounds[:], s.rounds[1:])] = 0 // The wait was in vain.
 			w.stragglers[member] = s
 		}
 		state, hasEarlyPart := r.members[member]
-		if state.hasArrived || !hasEarlyPart && (!s.lackedEarlyPart || number > s.round+awaitedRounds || w.hasLeft(member, number)) {
+		if state.hasArrived || !hasEarlyPart && (!s.lackedEarlyPart || w.hasLeft(member, number)) {
 			continue
 		}
 		if !hasEarlyPart {
@@ -85,26 +89,48 @@ func (w *Worker) canCloseEarly(number uint64, r *round, elapsed time.Duration) b
 				overdueCount++
 			}
 		}
-		isOftenOverdue := s.overdueRounds[1] != 0 && number <= s.overdueRounds[1]+overdueRounds
-		isAwaited, isOverdueAwaited = isAwaited || s.isRepeated && !isOftenOverdue, isOverdueAwaited || s.isRepeated && isOftenOverdue
+		if s.rounds[minSlowCount-1] >= firstNumber {
+			awaited = append(awaited, member)
+		}
 	}
-	if isAwaited {
-		return false
-	}
-	isSilent := w.identity.Configuration.RoundStart(number).Add(elapsed).Sub(r.arrivalTime) >= parameters.ReleaseInterval/3
-	// A silence among few members is no evidence, and the members of a failed server have no previous round here.
-	if isSilent && len(r.members) >= maxSilentDivisor && missingCount*maxOverdueDivisor <= len(r.members) && number > w.failoverRound {
+	countOverdue := func() int {
 		for member, state := range r.members {
 			if !state.hasArrived && wasOverdue(member) {
 				overdueCount++
 			}
 		}
-		if (missingCount-overdueCount)*maxSilentDivisor <= len(r.members) {
-			return true
-		}
+		return overdueCount
 	}
-	return !isOverdueAwaited &&
-		time.Duration(missingCount*maxStragglerDivisor)*(parameters.SubmissionDeadline-earliestClose) <= time.Duration(len(r.members))*(elapsed-earliestClose)
+	if !w.canLeaveOut(number, r, elapsed, missingCount, countOverdue) {
+		return false
+	}
+	for _, member := range awaited {
+		s := w.stragglers[member]
+		s.addRound(number)
+		w.stragglers[member] = s
+	}
+	return len(awaited) == 0
+}
+
+// canLeaveOut reports whether few enough members are missing. That share grows with time. It is larger after a
+// silence, in which waiting has gained nothing, and then omits the members that have missed the previous deadline.
+func (w *Worker) canLeaveOut(number uint64, r *round, elapsed time.Duration, missingCount int, countOverdue func() int) bool {
+	configuration := w.identity.Configuration
+	parameters, memberCount := configuration.Parameters, len(r.members)
+	earliestClose := parameters.SendWindow + parameters.ReleaseInterval
+	// The round waits for the slowest server anyway.
+	graceIntervals := min(protocol.CountPreferredServers(&configuration.Groups[w.identity.Self.Group])/serversPerGraceInterval, maxGraceIntervals)
+	graceEnd := earliestClose + time.Duration(graceIntervals)*parameters.ReleaseInterval
+	if elapsed < graceEnd {
+		return missingCount == 0
+	}
+	isSilent := graceIntervals > 0 && growth > 0 || configuration.RoundStart(number).Add(elapsed).Sub(r.arrivalTime) >= parameters.ReleaseInterval/3
+	// A silence among few members is no evidence, and the members of a failed server have no previous round here.
+	if isSilent && memberCount >= maxSilentDivisor && missingCount*maxOverdueDivisor <= memberCount && number > w.failoverRound &&
+		float64((missingCount-countOverdue())*maxSilentDivisor) <= float64(memberCount)*(1+float64(max(0,growth-1))*float64(elapsed-graceEnd)/float64(parameters.SubmissionDeadline-graceEnd)) {
+		return true
+	}
+	return time.Duration(missingCount*maxStragglerDivisor)*(parameters.SubmissionDeadline-earliestClose) <= time.Duration(memberCount)*(elapsed-earliestClose)
 }
 
 // hasLeft reports whether member has submitted here, but not in the two used rounds before number.
