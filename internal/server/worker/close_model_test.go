@@ -119,17 +119,24 @@ func (m closeModel) measureCloses(seed uint64) closeResult {
 	}
 }
 
-func TestModel(t *testing.T) {
-	for _, m := range []closeModel{{10000, 25, 500 * time.Millisecond, 0.001, 0}, {10000, 25, 500 * time.Millisecond, 0.005, 0}, {10000, 25, 500 * time.Millisecond, 0.015, 0}, {10000, 25, 500 * time.Millisecond, 0.005, 1}, {10000, 25, 500 * time.Millisecond, 0.015, 1}, {6000, 0, time.Second, 0.015, 1}} {
-		r := m.measureCloses(1)
-		t.Logf("%v: %v %v %v %v %.2f", m, r.half, r.ninety, r.last, r.lastP90, r.missedPercent)
-	}
-}
-
-func TestSweep(t *testing.T) {
-	for _, v := range [][3]int{{2,0,0},{6,0,0},{4,2,0},{6,1,0},{6,2,0},{6,2,1},{6,2,3}} {
-		minSlowCount, maxGraceIntervals, growth = v[0], v[1], v[2]
-		t.Log(v)
-		TestModel(t)
+// The limits are about 1.2 times the results. Waiting for members after two misses takes the last close to the deadline.
+func TestNoisyMembersDelayNoRoundAndMissFew(t *testing.T) {
+	for name, test := range map[string]struct {
+		model            closeModel
+		maxLast          time.Duration
+		maxMissedPercent float64
+	}{
+		"world load":                    {closeModel{10000, 25, 500 * time.Millisecond, 0.005, 0}, 115 * time.Millisecond, 0.4},
+		"world load, a starved machine": {closeModel{10000, 25, 500 * time.Millisecond, 0.005, 1}, 125 * time.Millisecond, 0.6},
+		"Compact load, a starved one":   {closeModel{6000, 0, time.Second, 0.015, 1}, 190 * time.Millisecond, 0.75},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			result := test.model.measureCloses(1)
+			t.Logf("%+v", result)
+			if result.last > test.maxLast || result.missedPercent > test.maxMissedPercent {
+				t.Errorf("the last close is at %s and %.2f%% are missed, expected at most %s and %g%%", result.last, result.missedPercent, test.maxLast, test.maxMissedPercent)
+			}
+		})
 	}
 }

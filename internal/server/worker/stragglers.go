@@ -10,22 +10,20 @@ import (
 const (
 	// At the deadline, an early close would leave out one of maxStragglerDivisor members.
 	maxStragglerDivisor = 200
-	// Once late parts have stopped arriving, it may leave out one of maxSilentDivisor.
-	maxSilentDivisor = 100
+	// Once late parts have stopped arriving, it may leave out one of maxSilentDivisor, and maxSilentFactor times as many at the deadline.
+	maxSilentDivisor, maxSilentFactor = 100, 3
 	// Up to one of maxOverdueDivisor members may be missing if they have missed the previous deadline. More show a shared cause.
 	maxOverdueDivisor = 8
 	// A member is waited for if it was a straggler in minSlowCount of the last awaitedRounds used rounds.
-	awaitedRounds = 8
+	minSlowCount, awaitedRounds = 6, 8
 	// The slowest of serversPerGraceInterval servers is about one ReleaseInterval behind the median, and that of any number maxGraceIntervals.
-	serversPerGraceInterval = 12
+	serversPerGraceInterval, maxGraceIntervals = 12, 2
 )
-
-var minSlowCount, maxGraceIntervals, growth = 6, 2, 0
 
 // straggler is a member whose parts have met the deadline, but not the time of an early close.
 type straggler struct {
 	// rounds are the latest such rounds, newest first.
-	rounds [8]uint64
+	rounds [awaitedRounds]uint64
 	// lackedEarlyPart is true if the worker could not know then that it should wait.
 	lackedEarlyPart bool
 	// latePartRound is the latest closed round whose deadline its late part has met.
@@ -76,7 +74,7 @@ func (w *Worker) canCloseEarly(number uint64, r *round, elapsed time.Duration) b
 			delete(w.stragglers, member)
 			continue
 		}
-		if s.rounds[0] == previousNumber && s.latePartRound != previousNumber && wasOverdue(member) && !s.lackedEarlyPart {
+		if s.rounds[0] == previousNumber && wasOverdue(member) {
 			s.rounds[copy(s.rounds[:], s.rounds[1:])] = 0 // The wait was in vain.
 			w.stragglers[member] = s
 		}
@@ -124,11 +122,13 @@ func (w *Worker) canLeaveOut(number uint64, r *round, elapsed time.Duration, mis
 	if elapsed < graceEnd {
 		return missingCount == 0
 	}
-	isSilent := graceIntervals > 0 && growth > 0 || configuration.RoundStart(number).Add(elapsed).Sub(r.arrivalTime) >= parameters.ReleaseInterval/3
+	isSilent := configuration.RoundStart(number).Add(elapsed).Sub(r.arrivalTime) >= parameters.ReleaseInterval/3
 	// A silence among few members is no evidence, and the members of a failed server have no previous round here.
-	if isSilent && memberCount >= maxSilentDivisor && missingCount*maxOverdueDivisor <= memberCount && number > w.failoverRound &&
-		float64((missingCount-countOverdue())*maxSilentDivisor) <= float64(memberCount)*(1+float64(max(0,growth-1))*float64(elapsed-graceEnd)/float64(parameters.SubmissionDeadline-graceEnd)) {
-		return true
+	if isSilent && memberCount >= maxSilentDivisor && missingCount*maxOverdueDivisor <= memberCount && number > w.failoverRound {
+		factor := 1 + (maxSilentFactor-1)*float64(elapsed-graceEnd)/float64(max(1, parameters.SubmissionDeadline-graceEnd))
+		if float64((missingCount-countOverdue())*maxSilentDivisor) <= factor*float64(memberCount) {
+			return true
+		}
 	}
 	return time.Duration(missingCount*maxStragglerDivisor)*(parameters.SubmissionDeadline-earliestClose) <= time.Duration(memberCount)*(elapsed-earliestClose)
 }
