@@ -2,6 +2,7 @@ package worker
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -23,12 +24,13 @@ func newClosingWorker() (*Worker, func(round uint64) time.Time) {
 func TestOverdueShareDisablesEarlyClose(t *testing.T) {
 	w, getLastInstant := newClosingWorker()
 	w.recordStraggler(0, protocol.KindEarlyPart, 10, getLastInstant(10))
-	for number, expected := range map[uint64]bool{12: false, 10 + awaitedRounds: false, 11 + awaitedRounds: true} {
+	for _, number := range []uint64{12, 10 + awaitedRounds, 11 + awaitedRounds} {
+		expected := number > 10+awaitedRounds
 		testutil.RequireEqual(t, fmt.Sprintf("round %d is due before its deadline", number), w.isRoundDue(number, getLastInstant(number)), expected)
 	}
 }
 
-func TestEarlyCloseLeavesOutFewMembersAndNoneThreeTimes(t *testing.T) {
+func TestEarlyCloseLeavesOutFewMembersAndNoneForLong(t *testing.T) {
 	w, getLastInstant := newClosingWorker()
 	var silence time.Duration
 	canClose := func(memberCount, missingCount int, elapsed time.Duration) bool {
@@ -45,10 +47,11 @@ func TestEarlyCloseLeavesOutFewMembersAndNoneThreeTimes(t *testing.T) {
 	testutil.RequireEqual(t, "1 of 200 missing at 399 ms", canClose(200, 1, 399), false)
 	silence = 20 * time.Millisecond
 	testutil.RequireEqual(t, "12 of 1,200 missing at 70 ms, after a silence", canClose(1200, 12, 70), true)
-	testutil.RequireEqual(t, "13 of 1,200 missing at 399 ms, after a silence", canClose(1200, 13, 399), false)
-	for round, expected := range []bool{true, true, false} {
+	testutil.RequireEqual(t, "13 of 1,200 missing at 70 ms, after a silence", canClose(1200, 13, 70), false)
+	testutil.RequireEqual(t, "36 of 1,200 missing at 399 ms, after a silence", canClose(1200, 36, 399), false)
+	for round, expected := range []bool{true, true, true, true, true, true, false} {
 		testutil.RequireEqual(t, fmt.Sprintf("1 of 1,200 missing at 130 ms, after %d earlier misses", round), canClose(1200, 1, 130), expected)
-		w.recordStraggler(0, protocol.KindEarlyPart, uint64(1+round), getLastInstant(uint64(1+round)))
+		w.recordStraggler(0, protocol.KindEarlyPart, uint64(12+round), getLastInstant(uint64(12+round)))
 	}
 }
 
@@ -71,17 +74,18 @@ func TestMembersThatMissDeadlinesHoldNoRoundOpen(t *testing.T) {
 		// expected has, for each round, whether it closes early.
 		expected string
 	}{
-		"always overdue":           {40, func(uint64) bool { return false }, "-yyyyyyy"},
-		"too many":                 {151, func(uint64) bool { return false }, "--------"},
-		"slow within the deadline": {40, func(uint64) bool { return true }, "--------"},
-		"slow again":               {40, func(round uint64) bool { return round > 11 }, "-yy-----"},
-		"one slow member":          {1, func(uint64) bool { return true }, "yy------"},
-		"one that is overdue once": {1, func(round uint64) bool { return round != 13 }, "yy------"},
-		"one that turns overdue":   {1, func(round uint64) bool { return round < 13 }, "yy---yyy"},
+		"always overdue":            {40, func(uint64) bool { return false }, "-yyyyyyy"},
+		"too many":                  {151, func(uint64) bool { return false }, "--------"},
+		"slow within the deadline":  {40, func(uint64) bool { return true }, "--------"},
+		"slow again":                {40, func(round uint64) bool { return round > 11 }, "-yy-----"},
+		"one slow member":           {1, func(uint64) bool { return true }, "yyyyyy" + strings.Repeat("-", 100)},
+		"one that is slow at times": {1, func(round uint64) bool { return round%3 != 0 }, "yyyyyyyy"},
+		"one that is overdue once":  {1, func(round uint64) bool { return round != 18 }, "yyyyyy----------"},
+		"one that turns overdue":    {1, func(round uint64) bool { return round < 18 }, "yyyyyy-----yyy"},
 	} {
 		w, getLastInstant := newClosingWorker()
 		var actual string
-		for number := uint64(firstRound); number < firstRound+8; number++ {
+		for number := uint64(firstRound); number < firstRound+uint64(len(test.expected)); number++ {
 			r := &round{members: map[uint32]memberState{}, arrivedCount: memberCount - test.lateCount}
 			for member := range memberCount {
 				r.members[uint32(member)] = memberState{hasLatePart: member >= test.lateCount, hasArrived: member >= test.lateCount}
