@@ -23,7 +23,13 @@ func (a *Aggregator) isForOtherConfiguration(list protocol.AuditList) bool {
 // HandleList adds the audit list of a worker of this group.
 func (a *Aggregator) HandleList(list *protocol.AuditList) error {
 	r := a.getRound(list.Round)
-	if r == nil || r.bundles[a.Self] != nil || a.isForOtherConfiguration(*list) {
+	if r == nil || a.isForOtherConfiguration(*list) {
+		return nil
+	}
+	if parameters := a.Configuration.Parameters; a.Clock.Now().Sub(a.Configuration.RoundStart(r.number)) <= parameters.SubmissionDeadline+protocol.GetListTimeout(parameters) {
+		a.timelyRounds[list.Worker] = r.number
+	}
+	if r.bundles[a.Self] != nil {
 		return nil
 	}
 	if err := list.Verify(a.LedgerID, a.Configuration, a.Self); err != nil {
@@ -52,14 +58,14 @@ func (a *Aggregator) HandleBundle(sender ledger.ServerID, bundle *protocol.Audit
 }
 
 // hasEnoughLists reports whether every ready worker has sent its list, or the
-// missing ones are overdue or drained, and the round can succeed without them.
+// missing ones are overdue or dispensable, and the round can succeed without them.
 func (a *Aggregator) hasEnoughLists(r *round) bool {
-	itemCount, isComplete, lacksOnlyDrained := 0, true, true
+	itemCount, isComplete, lacksOnlyDispensable := 0, true, true
 	for _, worker := range a.Configuration.ListServers(a.Self.Group) {
 		list, ok := r.lists[worker.Index]
 		itemCount += list.CountItems()
 		if !ok && a.IsReady(worker) {
-			isComplete, lacksOnlyDrained = false, lacksOnlyDrained && a.IsDrained(worker)
+			isComplete, lacksOnlyDispensable = false, lacksOnlyDispensable && a.isDispensable(worker, r.number)
 		}
 	}
 	if itemCount < a.Configuration.MinParticipants() {
@@ -77,7 +83,13 @@ func (a *Aggregator) hasEnoughLists(r *round) bool {
 		// Most workers are overloaded, so the others get a multiple of their delay.
 		timeout = max(minOverloadTimeout, parameters.RoundDuration, r.majorityTime.Sub(deadline)*5/2)
 	}
-	return lacksOnlyDrained || waitDuration > timeout
+	return lacksOnlyDispensable || waitDuration > timeout
+}
+
+// isDispensable reports whether worker is ejected, and has lost its members or missed the timeout for its previous list.
+func (a *Aggregator) isDispensable(worker ledger.ServerID, number uint64) bool {
+	timelyRound := a.timelyRounds[worker.Index]
+	return a.IsDrained(worker) || a.IsEjected(worker) && timelyRound != 0 && timelyRound < a.GetSchedule().FindPreviousRound(number) && !a.GetSchedule().IsPaced()
 }
 
 // exchangeBundles sends the group's bundle to the elected aggregators, and ends the audit

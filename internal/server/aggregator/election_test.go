@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/ledger"
 )
@@ -28,4 +29,32 @@ func TestNewAggregatorWaitsAQuarterRoundFromItsFirstList(t *testing.T) {
 	}
 	testutil.RequireEqual(t, "bundle within a quarter round", hasBundleAfter(roundDuration/4), false)
 	testutil.RequireEqual(t, "bundle afterwards", hasBundleAfter(time.Millisecond), true)
+}
+
+func TestNoRoundWaitsTwiceForAnEjectedWorker(t *testing.T) {
+	slow := ledger.ServerID{} // It has no members.
+	for name, test := range map[string]struct {
+		isEjected bool
+		// listAge is the number of rounds since the latest list of slow that has met the timeout.
+		listAge        uint64
+		expectedBundle bool
+	}{
+		"ejected and overdue": {true, 2, true},
+		"ejected and timely":  {true, 1, false},
+		"overdue":             {false, 2, false},
+	} {
+		n := newNetwork(t, 1)
+		n.committee[0] = 1
+		elected, configuration := n.aggregators[ledger.ServerID{Index: 1}], n.round.Configuration
+		elected.IsEjected = func(id ledger.ServerID) bool { return id == slow && test.isEjected }
+		age := time.Duration(test.listAge) * configuration.Parameters.RoundDuration
+		n.clock.Adjust(-age)
+		_ = elected.HandleList(&protocol.AuditList{Round: roundNumber - test.listAge, Worker: slow.Index}) // It has no signature.
+		n.clock.Adjust(age)
+		n.submitAttempts(3)
+		n.filter = func(p packet) bool { return p.sender != slow || p.message.AuditList == nil }
+		n.runUntilIdle()
+		hasBundle := slices.ContainsFunc(n.sent, func(p packet) bool { return p.sender == elected.Self && p.message.AuditBundle != nil })
+		testutil.RequireEqual(t, "bundle without the list of a worker that is "+name, hasBundle, test.expectedBundle)
+	}
 }

@@ -108,7 +108,8 @@ func (w *Worker) isRoundDue(number uint64, now time.Time) bool {
 // Closing it would discard work that is nearly done, and members would have to repeat it.
 func (w *Worker) isBacklogged(number uint64, now time.Time) bool {
 	configuration, r := w.identity.Configuration, w.rounds[number]
-	if r == nil {
+	// The members of an ejected worker are missing because they leave. In a pause, every server counts as ejected.
+	if r == nil || w.ejected.Contains(w.identity.Self) && w.pausedGroups == 0 {
 		return false
 	}
 	for laterNumber, later := range w.rounds {
