@@ -26,7 +26,7 @@ type Envelope struct {
 // TakeOutput takes the next step that the inputs so far allow. After every input, the owner
 // calls it until isFound is false. Each output is thus sent before the next step computes or syncs.
 func (r *Replica) TakeOutput() (output Output, isFound bool) {
-	hasAdvanced := r.advanceHeight()
+	hasAdvanced := len(r.output.WorkerMessages) > 0 || r.advanceHeight()
 	output, r.output = r.output, Output{}
 	if r.err != nil {
 		return Output{}, false
