@@ -6,6 +6,7 @@ import (
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/protocol/combine"
 	"meridian.example/meridian/internal/protocol/reduction"
+	"meridian.example/meridian/internal/server/telemetry"
 	"meridian.example/meridian/ledger"
 )
 
@@ -45,6 +46,7 @@ func (a *Aggregator) HandleWorkerTable(sender ledger.ServerID, part *protocol.Wo
 	table, err := r.tables.Add(sender, part, a.Clock.Now())
 	if table != nil {
 		r.tables = nil
+		a.Recorder.RecordStage(telemetry.StageReduce, a.Configuration, r.number)
 		a.stepSession(r, r.committee, func(s *combine.Session) error { return s.SetTable(table) })
 		if r.failure != "" {
 			clear(table) // A session that had failed earlier has not taken it.

@@ -7,18 +7,23 @@ type Stage string
 
 // The stages, in order.
 const (
-	StageCollect Stage = "collect"
-	StageAudit   Stage = "audit"
-	StageSelect  Stage = "select"
-	StageCombine Stage = "combine"
-	StageOrder   Stage = "order"
-	StageDecrypt Stage = "decrypt"
-	StageCertify Stage = "certify"
-	StageRelease Stage = "release"
+	StageCollect    Stage = "collect"
+	StageAudit      Stage = "audit"
+	StageContribute Stage = "contribute"
+	StageSelect     Stage = "select"
+	StageReduce     Stage = "reduce"
+	StageCombine    Stage = "combine"
+	StageSupply     Stage = "supply"
+	StageOrder      Stage = "order"
+	StageDecrypt    Stage = "decrypt"
+	StageCertify    Stage = "certify"
+	StageRelease    Stage = "release"
 )
 
 // Stages lists the stages in order.
-var Stages = []Stage{StageCollect, StageAudit, StageSelect, StageCombine, StageOrder, StageDecrypt, StageCertify, StageRelease}
+var Stages = []Stage{
+	StageCollect, StageAudit, StageContribute, StageSelect, StageReduce, StageCombine, StageSupply, StageOrder, StageDecrypt, StageCertify, StageRelease,
+}
 
 // StageObserver is called when stage of round has just ended. It runs on the round's critical
 // path and concurrently with itself, so it must not block.

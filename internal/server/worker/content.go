@@ -8,6 +8,7 @@ import (
 	"meridian.example/meridian/internal/crypto/attempt"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/protocol/delivery"
+	"meridian.example/meridian/internal/server/telemetry"
 	"meridian.example/meridian/ledger"
 )
 
@@ -34,6 +35,7 @@ func (w *Worker) HandleEncryptedEntries(encrypted *protocol.EncryptedEntries) {
 		return
 	}
 	f.contentRound = encrypted.Round
+	w.options.Recorder.RecordStage(telemetry.StageSupply, configuration, encrypted.Round)
 	content := newSharedContent(configuration.Parameters, encrypted.Round, encrypted.Entries)
 	content.IsEncrypted = true
 	f.contents = appendBounded(f.contents, &earlyContent{EncryptedEntries: encrypted, content: content})

@@ -44,6 +44,7 @@ func (w *Worker) HandleVerdict(sender ledger.ServerID, verdict *protocol.Verdict
 		return fmt.Errorf("sum the table of round %d: %w", verdict.Round, err)
 	}
 	w.tables.SendTable(sender.Index, verdict, cells)
+	w.options.Recorder.RecordStage(telemetry.StageContribute, w.identity.Configuration, verdict.Round)
 	return nil
 }
 
