@@ -92,6 +92,7 @@ func newBenchMembersCommand() *cobra.Command {
 		return err
 	})
 	flags.StringVar(&options.StartFile, "start-file", "", "wait until this file holds the start time as a JSON string")
+	flags.StringVar(&options.Kind, "kind", "", "run only the range's real members, which post or receive sealed records, or only its swarm members (default: both)")
 	flags.DurationVar(&options.FinishTimeout, "finish-timeout", 0, "stop waiting this long after the load, and write the result within 20s more (default: wait while entries are being saved)")
 	command.MarkFlagsOneRequired("start-time", "start-file")
 	command.MarkFlagsMutuallyExclusive("start-time", "start-file")

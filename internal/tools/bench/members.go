@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"meridian.example/meridian/internal/tools/devnet"
@@ -16,6 +17,8 @@ import (
 // MemberOptions configures RunMembers.
 type MemberOptions struct {
 	devnet.MemberRange
+	// Kind selects the members of the range that run: "real", "swarm", or "" for all.
+	Kind string
 	// MembersPerProcess bounds a process. A larger range runs in child processes.
 	MembersPerProcess int
 	// DataDirectory receives one new subdirectory per process.
@@ -48,11 +51,19 @@ func ignoreRunOver(ctx context.Context, err error) error {
 	return err
 }
 
-func (o MemberOptions) getSwarmDirectory() string { return filepath.Join(o.DataDirectory, o.GetName()) }
+const kindReal, kindSwarm = "real", "swarm"
+
+// getName returns the name of the result file and of the data directory.
+func (o MemberOptions) getName() string { return strings.TrimSuffix(o.GetName()+"-"+o.Kind, "-") }
+
+func (o MemberOptions) getSwarmDirectory() string { return filepath.Join(o.DataDirectory, o.getName()) }
 
 func (o MemberOptions) validate(setup *Setup) error {
 	if o.StartFile == "" && time.Since(o.StartTime) > setup.Plan.Duration {
 		return fmt.Errorf("the load with start-time %s has already ended", o.StartTime.Format(time.RFC3339))
+	}
+	if o.Kind != "" && o.Kind != kindReal && o.Kind != kindSwarm {
+		return fmt.Errorf("kind is %q, expected %s or %s", o.Kind, kindReal, kindSwarm)
 	}
 	if directory := o.getSwarmDirectory(); devnet.FileExists(directory) {
 		return fmt.Errorf("%s exists; every run needs a new data-dir", directory)
@@ -82,7 +93,7 @@ func (o MemberOptions) getStartTime(ctx context.Context, waitUntilReady func(con
 	return now.Add(startTime.Sub(now)), nil
 }
 
-// splitRange returns the members of each process. A real member has its own.
+// splitRange returns the members of each process that Kind selects. A real member has its own.
 func (o MemberOptions) splitRange(w *workload) (parts []devnet.MemberRange) {
 	first := o.First
 	addSwarms := func(end int) {
@@ -95,7 +106,9 @@ func (o MemberOptions) splitRange(w *workload) (parts []devnet.MemberRange) {
 		}
 	}
 	addSwarms(o.First + o.Count)
-	return parts
+	return slices.DeleteFunc(parts, func(part devnet.MemberRange) bool {
+		return o.Kind != "" && w.isRealMember(part.First) != (o.Kind == kindReal)
+	})
 }
 
 // RunMembers runs a range of members until the whole load of all machines is saved
@@ -108,7 +121,9 @@ func RunMembers(ctx context.Context, setup *Setup, options MemberOptions) error 
 		return err
 	}
 	run, w := runSwarm, setup.newWorkload(time.Time{})
-	if len(options.splitRange(w)) > 1 {
+	if partCount := len(options.splitRange(w)); partCount == 0 {
+		return fmt.Errorf("%s has no member of the kind %s", options.GetName(), options.Kind)
+	} else if partCount > 1 || options.Kind != "" {
 		run = runMemberProcesses
 	} else if w.isRealMember(options.First) {
 		run = runRealMember
@@ -117,7 +132,7 @@ func RunMembers(ctx context.Context, setup *Setup, options MemberOptions) error 
 	if record == nil {
 		return err
 	}
-	return errors.Join(err, devnet.WriteJSON(filepath.Join(options.ResultDirectory, options.GetName()+resultFileSuffix), record))
+	return errors.Join(err, devnet.WriteJSON(filepath.Join(options.ResultDirectory, options.getName()+resultFileSuffix), record))
 }
 
 func runMemberProcesses(ctx context.Context, setup *Setup, options MemberOptions) (_ *result, err error) {
