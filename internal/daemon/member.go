@@ -177,8 +177,8 @@ func (m *Member) runPublicHalf(isShaped bool) error {
 	defer m.host.Close()
 	defer m.gate.release()
 	var dueTime, flushedWindowEnd time.Duration
-	return runTicks(m.ctx, nil, func() (time.Duration, error) {
-		m.host.SetReplyDelay(m.GetReplyDelay())
+	tick := func() (time.Duration, error) {
+		m.host.SetRoundTiming(m.GetReplyDelay(), m.GetVerifiedTip().Configuration.Parameters.RoundDuration)
 		delay, err := m.Tick()
 		sendTime := dueTime + flushDelay
 		dueTime = m.host.Now() + delay
@@ -202,7 +202,11 @@ func (m *Member) runPublicHalf(isShaped bool) error {
 			m.gate.release()
 		}
 		return dueTime - m.host.Now(), err
-	})
+	}
+	if isShaped {
+		return transport.RunTimer(m.ctx, tick)
+	}
+	return runTicks(m.ctx, nil, tick)
 }
 
 func (m *Member) startLoop(runLoop func(context.Context)) {

@@ -43,7 +43,6 @@ type supervisor struct {
 	descriptors inheritedDescriptors
 	// listener is nil until openListener. It reserves api_address between two private processes.
 	listener     *os.File
-	event        ipc.Event
 	lockIdentity string
 	clockOffset  time.Duration
 }
@@ -75,12 +74,7 @@ func (s *memberSetup) startProcesses() (*Member, error) {
 	child.clockOffset, _ = measureClockOffset(m.host)
 	wakeUps := make(chan struct{}, 1)
 	m.tasks.Go(func() error { return m.RunPublishLoop(m.ctx, wakeUps) })
-	m.tasks.Go(func() error {
-		return runTicks(m.ctx, wakeUps, func() (time.Duration, error) {
-			gate.Wait() // The duration of a wake-up depends on the state of the other process.
-			return time.Hour, child.event.Signal()
-		})
-	})
+	m.tasks.Go(func() error { return forwardWakeUps(m.ctx, wakeUps, child.descriptors.Event) })
 	// The work of closing the outbox must not compete with the last packets.
 	ctx, cancel := context.WithCancel(context.Background())
 	m.startLoop(func(context.Context) {
@@ -89,6 +83,21 @@ func (s *memberSetup) startProcesses() (*Member, error) {
 	})
 	m.tasks.Go(func() error { return child.runProcesses(ctx) })
 	return m, nil
+}
+
+// forwardWakeUps signals the event with that descriptor after each value of wakeUps, until ctx ends.
+func forwardWakeUps(ctx context.Context, wakeUps <-chan struct{}, descriptor int) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-wakeUps:
+		}
+		gate.Wait() // The duration of a wake-up depends on the state of the other process.
+		if err := ipc.SignalEvent(descriptor); err != nil {
+			return err
+		}
+	}
 }
 
 // duplicateDescriptor returns a descriptor of source that children inherit.
@@ -154,7 +163,6 @@ func (s *supervisor) createResources() (_ *sharedMemory, err error) {
 	if s.descriptors.Event, err = ipc.CreateEvent(); err != nil {
 		return nil, err
 	}
-	s.event = ipc.OpenEvent(s.descriptors.Event)
 	if s.descriptors.Memory, err = ipc.CreateMemory[sharedMemory](); err != nil {
 		return nil, err
 	}

@@ -1,7 +1,6 @@
 package ipc
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -73,8 +72,29 @@ func CreateEvent() (descriptor int, err error) {
 // OpenEvent takes ownership of a result of CreateEvent.
 func OpenEvent(descriptor int) Event { return Event{os.NewFile(uintptr(descriptor), "event")} }
 
-// Signal ends the current or the next Wait. It never blocks.
-func (e Event) Signal() error { return binary.Write(e, binary.NativeEndian, uint64(1)) }
+// SignalEvent ends the current or the next Wait for a result of CreateEvent. It never blocks. The signaling
+// process has no Event, because its network poller would wake at each signal, and again when that is consumed.
+func SignalEvent(descriptor int) error {
+	return os.NewSyscallError("write", transferCount(unix.SYS_WRITE, uintptr(descriptor)))
+}
 
-// Wait blocks until Signal or Close.
-func (e Event) Wait() error { return binary.Read(e, binary.NativeEndian, new(uint64)) }
+// Wait blocks until SignalEvent, or returns os.ErrClosed after Close.
+func (e Event) Wait() (err error) {
+	connection, closeErr := e.SyscallConn()
+	if closeErr != nil || connection.Read(func(descriptor uintptr) (isDone bool) {
+		err = transferCount(unix.SYS_READ, descriptor)
+		return !errors.Is(err, unix.EAGAIN)
+	}) != nil {
+		return os.ErrClosed
+	}
+	return os.NewSyscallError("read", err)
+}
+
+// transferCount does not notify the Go scheduler of its system call, which would wake the runtime's monitor thread.
+func transferCount(callNumber, descriptor uintptr) error {
+	count := uint64(1)
+	if _, _, errno := unix.RawSyscall(callNumber, descriptor, uintptr(unsafe.Pointer(&count)), unsafe.Sizeof(count)); errno != 0 {
+		return errno
+	}
+	return nil
+}

@@ -161,15 +161,11 @@ func (c *memberCarrier) beginWindow(window Window) {
 func (c *memberCarrier) acceptDiversion() error { return nil }
 
 func (c *memberCarrier) waitForBlock() error {
-	if !c.pollOnce() {
-		if err := c.host.poller.waitForInput(c); err != nil {
-			return err
-		}
+	if err := c.polling.waitForInput(c); err != nil {
+		return err
 	}
 	return context.Cause(c.connection.ctx)
 }
-
-func (c *memberCarrier) getPollTime() time.Duration { return c.polling.pollTime }
 
 func (c *memberCarrier) pollOnce() (isDone bool) {
 	c.readDatagrams(c.host.Now())

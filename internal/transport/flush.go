@@ -96,6 +96,9 @@ func (h *ShapedHost) flushConnections(sendTime time.Duration, window Window, car
 		socket.Close()
 		sendTime += minWriteGap
 	}
+	if window.ExpectsReply {
+		h.poller.advancePolls()
+	}
 	return isExtended
 }
 

@@ -99,9 +99,8 @@ func (s *socket) restoreReceiveOptions() {
 
 func (s *socket) getSendState() (state node.SendState) {
 	_ = s.raw.Control(func(descriptor uintptr) {
-		info, infoErr := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
-		pendingBytes, queueErr := unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQ)
-		if infoErr == nil && queueErr == nil {
+		var info unix.TCPInfo
+		if pendingBytes, isValid := readSendQueue(descriptor, &info); isValid {
 			state = node.SendState{
 				IsConnected: true, AcknowledgedBytes: info.Bytes_acked, PendingBytes: uint64(pendingBytes),
 				SilentDuration: time.Duration(info.Last_ack_recv) * time.Millisecond, MinRoundTrip: time.Duration(info.Min_rtt) * time.Microsecond,

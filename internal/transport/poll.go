@@ -7,15 +7,20 @@ import (
 )
 
 const (
-	// pollInterval separates the reads of a periodic connection that expects input. It
-	// divides no usual round duration, so some time reports are read with little delay.
+	// pollInterval separates the reads within a frame, and those of a bulk transfer. It divides no usual round
+	// duration, so some time reports are read with little delay. Other intervals are a power of two
+	// times as long, so that the polls of all connections share their wake-ups.
 	pollInterval = 9700 * time.Microsecond
-	// maxPollInterval bounds the time between the reads of an idle connection.
+	// An idle connection is read at least idlePollCount times a round, and one that expects input dueFactor times as often.
+	idlePollCount, dueFactor = 6, 4
+	// maxPollInterval bounds the time between the reads of a connection whose reply is not due yet.
 	maxPollInterval = 25 * pollInterval
 	// inputWindow is how long after some input more is expected.
 	inputWindow = 2 * pollInterval
-	// earlyPollInterval applies while a reply would be earlier than all recent ones.
+	// earlyPollInterval applies while a reply would be earlier than all recent ones. It also bounds the idle interval.
 	earlyPollInterval = 8 * pollInterval
+	// maxDirectReadCount bounds the consecutive reads that do not pass through the network poller, which also delivers RunTimer's expiries.
+	maxDirectReadCount = 4
 )
 
 // pollSchedule decides when a connection of a ShapedHost is read. It depends only on the
@@ -36,7 +41,8 @@ type pollSchedule struct {
 	// replyLags are the times from replyTime to the latest replies, newest first.
 	replyLags [4]time.Duration
 	// pollTime is the monotonic time of the next poll.
-	pollTime time.Duration
+	pollTime        time.Duration
+	directReadCount int
 }
 
 // expectReply records a write whose reply can first arrive at replyTime.
@@ -56,19 +62,35 @@ func (p *pollSchedule) recordInput(now time.Duration) {
 // getDelay returns the time until the next poll. The polls of all connections of a
 // process fall on one grid.
 func (p *pollSchedule) getDelay(now time.Duration, isInsideFrame bool) time.Duration {
-	earliest, interval := now, pollInterval
-	if p.isPeriodic && !isInsideFrame && !p.isInputDue && !p.isOverdue.Load() && now-p.inputTime >= inputWindow {
-		if replyTime := time.Duration(p.replyTime.Load()); replyTime != 0 {
-			earliest = min(max(now, replyTime), now+maxPollInterval)
-			if earliest+earlyPollInterval+inputWindow < replyTime+slices.Min(p.replyLags[:]) {
-				interval = earlyPollInterval
-			}
-		} else {
-			// An interval within the reply delay notices the next write in time.
-			interval = min(max(p.host.getReplyDelay().Truncate(pollInterval), pollInterval), maxPollInterval)
+	idleInterval := earlyPollInterval
+	for idleInterval > pollInterval && idlePollCount*idleInterval > time.Duration(p.host.roundDuration.Load()) {
+		idleInterval /= 2
+	}
+	earliest, interval := now, max(idleInterval/dueFactor, pollInterval)
+	switch replyTime := time.Duration(p.replyTime.Load()); {
+	case !p.isPeriodic || isInsideFrame:
+		interval = pollInterval
+	case p.isInputDue || p.isOverdue.Load() || now-p.inputTime < inputWindow:
+	case replyTime == 0:
+		interval = idleInterval
+	default:
+		earliest = min(max(now, replyTime), now+maxPollInterval)
+		if earliest+earlyPollInterval+inputWindow < replyTime+slices.Min(p.replyLags[:]) {
+			interval = earlyPollInterval
 		}
 	}
 	return earliest.Truncate(interval) + interval - now
+}
+
+// waitForInput returns once s.pollOnce has reported true.
+func (p *pollSchedule) waitForInput(s polledSocket) error {
+	if p.directReadCount++; p.directReadCount > maxDirectReadCount {
+		p.pollTime = 0
+	} else if s.pollOnce() {
+		return nil
+	}
+	p.directReadCount = 0
+	return p.host.poller.waitForInput(s, p)
 }
 
 // enablePolling stops arriving segments from waking the process. The peer is
@@ -81,10 +103,8 @@ func (s *socket) enablePolling(host *ShapedHost, isPeriodic bool) error {
 
 // pollInput is like s.raw.Read, but does not depend on readiness notifications.
 func (s *socket) pollInput() error {
-	if !s.pollOnce() {
-		if err := s.polling.host.poller.waitForInput(s); err != nil {
-			return err
-		}
+	if err := s.polling.waitForInput(s); err != nil {
+		return err
 	}
 	s.polling.recordInput(s.polling.host.Now())
 	return s.readError
@@ -104,5 +124,3 @@ func (s *socket) pollOnce() (isDone bool) {
 	s.polling.pollTime = now + s.polling.getDelay(now, s.isInsideFrame || s.records.headerSize > 0)
 	return isDone
 }
-
-func (s *socket) getPollTime() time.Duration { return s.polling.pollTime }

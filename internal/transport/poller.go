@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"sync"
-	"time"
 )
 
 // poller polls the waiting sockets of a ShapedHost on one goroutine, which exists only while
@@ -20,20 +19,20 @@ type poller struct {
 
 // polledSocket is a TCP or a UDP socket.
 type polledSocket interface {
-	// pollOnce reports whether the reader can continue. Otherwise it sets the result of getPollTime.
+	// pollOnce reports whether the reader can continue. Otherwise it sets the pollTime of its schedule.
 	pollOnce() (isDone bool)
-	getPollTime() time.Duration
 }
 
 // pollWaiter is a blocked reader. The poller owns the reader's fields of socket until it closes done.
 type pollWaiter struct {
-	socket polledSocket
-	done   chan struct{}
+	socket   polledSocket
+	schedule *pollSchedule
+	done     chan struct{}
 }
 
-// waitForInput calls s.pollOnce at each pollTime of s, and returns once that has reported true.
-func (p *poller) waitForInput(s polledSocket) error {
-	waiter := pollWaiter{s, make(chan struct{})}
+// waitForInput calls s.pollOnce at each pollTime of schedule, and returns once that has reported true.
+func (p *poller) waitForInput(s polledSocket, schedule *pollSchedule) error {
+	waiter := pollWaiter{s, schedule, make(chan struct{})}
 	err := p.addWaiter(waiter)
 	if err == nil {
 		<-waiter.done
@@ -63,7 +62,7 @@ func (p *poller) pollDueSockets() (hasWaiters bool) {
 	defer p.mutex.Unlock()
 	now := p.host.Now()
 	p.waiters = slices.DeleteFunc(p.waiters, func(waiter pollWaiter) bool {
-		isDone := waiter.socket.getPollTime() <= now && waiter.socket.pollOnce()
+		isDone := waiter.schedule.pollTime <= now && waiter.socket.pollOnce()
 		if isDone {
 			close(waiter.done)
 		}
@@ -77,10 +76,23 @@ func (p *poller) pollDueSockets() (hasWaiters bool) {
 	return true
 }
 
+// advancePolls follows calls of pollSchedule.expectReply, and moves the polls that would miss a reply.
+func (p *poller) advancePolls() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	now := p.host.Now()
+	for _, waiter := range p.waiters {
+		waiter.schedule.pollTime = min(waiter.schedule.pollTime, now+waiter.schedule.getDelay(now, false))
+	}
+	if len(p.waiters) > 0 {
+		p.scheduleNextPoll()
+	}
+}
+
 // scheduleNextPoll requires mutex and a waiter.
 func (p *poller) scheduleNextPoll() {
 	first := slices.MinFunc(p.waiters, func(a, b pollWaiter) int {
-		return cmp.Compare(a.socket.getPollTime(), b.socket.getPollTime())
+		return cmp.Compare(a.schedule.pollTime, b.schedule.pollTime)
 	})
-	p.timer.setDelay(first.socket.getPollTime() - p.host.Now())
+	p.timer.setDelay(first.schedule.pollTime - p.host.Now())
 }

@@ -21,12 +21,6 @@ func startRead(s *socket) <-chan error {
 	return result
 }
 
-func (p *poller) countWaiters() int {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return len(p.waiters)
-}
-
 func TestPollerEndsEachReadSeparately(t *testing.T) {
 	cases := []struct {
 		endRead  func(s *socket, peer *net.TCPConn) error

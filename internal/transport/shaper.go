@@ -42,9 +42,10 @@ type ShapedHost struct {
 	// connections are those of a Host, and its flushes do not spin.
 	IsShapingDisabled bool
 	datagramRoundTrip time.Duration
-	replyDelay        atomic.Int64
-	flushRandom       *rand.Rand
-	poller            poller
+	// replyDelay and roundDuration are the arguments of SetRoundTiming.
+	replyDelay, roundDuration atomic.Int64
+	flushRandom               *rand.Rand
+	poller                    poller
 
 	pendingMutex sync.Mutex
 	// pending lists the connections whose writer starts at the next Flush.
@@ -146,8 +147,11 @@ func (s *DialState) WaitForDials(clock node.Clock) {
 	}
 }
 
-// SetReplyDelay sets the least expected time from a write on a periodic connection
-// to its reply. An earlier reply is read with a delay.
-func (h *ShapedHost) SetReplyDelay(delay time.Duration) { h.replyDelay.Store(int64(max(delay, 0))) }
+// SetRoundTiming sets the least expected time from a write on a periodic connection to its reply, and the
+// time between two such writes. An earlier reply is read with a delay, and short rounds get more frequent polls.
+func (h *ShapedHost) SetRoundTiming(replyDelay, roundDuration time.Duration) {
+	h.replyDelay.Store(int64(max(replyDelay, 0)))
+	h.roundDuration.Store(int64(roundDuration))
+}
 
 func (h *ShapedHost) getReplyDelay() time.Duration { return time.Duration(h.replyDelay.Load()) }

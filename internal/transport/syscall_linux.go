@@ -101,6 +101,14 @@ func setIntegerOption(descriptor uintptr, level, option, value int) error {
 	return nil
 }
 
+// readSendQueue sets info, and returns the bytes that the peer has not acknowledged.
+func readSendQueue(descriptor uintptr, info *unix.TCPInfo) (pendingBytes int32, isValid bool) {
+	size := uint32(unix.SizeofTCPInfo)
+	_, _, infoErrno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, descriptor, unix.IPPROTO_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(info)), uintptr(unsafe.Pointer(&size)), 0)
+	_, _, queueErrno := unix.RawSyscall(unix.SYS_IOCTL, descriptor, unix.SIOCOUTQ, uintptr(unsafe.Pointer(&pendingBytes)))
+	return pendingBytes, infoErrno == 0 && queueErrno == 0
+}
+
 // sleepThread returns early at a signal, which includes a preemption request.
 func sleepThread(duration time.Duration) {
 	timeout := unix.NsecToTimespec(duration.Nanoseconds())

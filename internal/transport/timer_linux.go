@@ -41,6 +41,9 @@ func (t *pollTimer) setDelay(delay time.Duration) {
 	_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, t.descriptor, 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
 }
 
+// stop ends runLoop, after any call of handleExpiry that is in progress.
+func (t *pollTimer) stop() { t.file.Close() }
+
 // runLoop calls handleExpiry after each expiry. Once that reports false, t must not be used.
 func (t *pollTimer) runLoop(handleExpiry func() bool) {
 	defer t.file.Close()

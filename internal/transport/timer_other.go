@@ -8,14 +8,26 @@ import (
 )
 
 // pollTimer is a runtime timer with the methods that timer_linux.go describes.
-type pollTimer struct{ timer *time.Timer }
+type pollTimer struct {
+	timer   *time.Timer
+	stopped chan struct{}
+}
 
-func newPollTimer() (*pollTimer, error) { return &pollTimer{time.NewTimer(math.MaxInt64)}, nil }
+func newPollTimer() (*pollTimer, error) {
+	return &pollTimer{time.NewTimer(math.MaxInt64), make(chan struct{})}, nil
+}
+
+func (t *pollTimer) stop() { close(t.stopped) }
 
 func (t *pollTimer) setDelay(delay time.Duration) { t.timer.Reset(delay) }
 
 func (t *pollTimer) runLoop(handleExpiry func() bool) {
-	for range t.timer.C {
+	for {
+		select {
+		case <-t.stopped:
+			return
+		case <-t.timer.C:
+		}
 		if !handleExpiry() {
 			return
 		}
