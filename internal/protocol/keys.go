@@ -117,8 +117,13 @@ func DecodeMemberKeys(encoded []byte) (*MemberKeys, error) {
 	if len(encoded) != MemberKeysSize {
 		return nil, fmt.Errorf("frame of session keys has %d bytes, expected %d", len(encoded), MemberKeysSize)
 	}
-	k := new(MemberKeys)
-	must.Get(binary.Decode(encoded, binary.BigEndian, k))
+	// binary.Decode would reflect on each byte, three times a round in every member.
+	k := &MemberKeys{ConfigurationSequence: binary.BigEndian.Uint64(encoded), FirstRound: binary.BigEndian.Uint64(encoded[8:])}
+	encoded = encoded[16:]
+	for index := range k.Keys {
+		encoded = encoded[copy(k.Keys[index].PublicKey[:], encoded):]
+		encoded = encoded[copy(k.Keys[index].Hint[:], encoded):]
+	}
 	return k, nil
 }
 

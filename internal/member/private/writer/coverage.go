@@ -51,6 +51,7 @@ type coverageMap struct {
 	findUpgradeTime func() (int64, error)
 
 	markers     []markerIDs
+	isMarkerID  map[ledger.Hash]bool
 	markerMutex sync.Mutex // serializes the updates of markerState
 	markerState atomic.Pointer[markerState]
 	// viewSummary, unless nil, is that of a recent block. The store would compute each entry ID again.

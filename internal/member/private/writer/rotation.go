@@ -145,9 +145,14 @@ func (c *coverageMap) isChildWithoutMarker(height uint64, parentHash ledger.Hash
 			return false
 		}
 	}
-	return summary.Header.PreviousHash == parentHash && !slices.ContainsFunc(c.markers, func(marker markerIDs) bool {
-		return slices.Contains(summary.EntryIDs, marker.retirement) || slices.Contains(summary.EntryIDs, marker.succession)
-	})
+	return summary.Header.PreviousHash == parentHash && !slices.ContainsFunc(summary.EntryIDs, func(id ledger.Hash) bool { return c.isMarkerID[id] })
+}
+
+func (c *coverageMap) setMarkers(markers []markerIDs) {
+	c.markers, c.isMarkerID = markers, map[ledger.Hash]bool{}
+	for _, marker := range markers {
+		c.isMarkerID[marker.retirement], c.isMarkerID[marker.succession] = true, true
+	}
 }
 
 func (c *coverageMap) findMarkers() (saved []savedMarker, _ error) {

@@ -114,7 +114,8 @@ func Open(o Options) (*Writer, error) {
 	indexDirectory := newIndexDirectory(o.FS, o.Now)
 	coverage := &coverageMap{store: o.Store, sent: sent, keys: keys, roster: members, permanent: newPermanentIndex(indexDirectory), stored: box.GetCursor().Coverage}
 	coverage.openGap(box.GetCursor().Height + 1)
-	coverage.markers, coverage.isOutboxIncomplete = keys.deriveMarkerIDs(), box.IsIncomplete
+	coverage.setMarkers(keys.deriveMarkerIDs())
+	coverage.isOutboxIncomplete = box.IsIncomplete
 	coverage.markVersion1Cursor(box.GetCursor().Height)
 	coverage.pruned = newPrunedIndex(indexDirectory, coverage.stored.Gaps[0].FirstHeight-1)
 	migrated := &migratedReader{opener: seal.Opener{LedgerID: keys.ledgerID, Yield: gate.Wait}, roster: members, keys: keys}
