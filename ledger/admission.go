@@ -39,8 +39,11 @@ const (
 	TableOverflowed            // members declared more writes than it has attempts, so it was not opened
 	TableDamaged               // too many cells stayed undecoded, or it decoded to too many attempts
 	TableShort                 // it decoded to too few attempts
-	TableAbsent                // the block only saves a change
+	TableAbsent                // the block only saves a change, or closes a void round
 )
+
+// IsClosing reports whether the block only proves that its round is void, so that authors can retry in the next one.
+func (h Header) IsClosing() bool { return h.Table == TableAbsent && !h.HasChange() }
 
 var tableStateNames = []string{"decoded", "overflowed", "damaged", "short", "absent"}
 

@@ -97,8 +97,12 @@ func (s *Server) applyBlock(block *ledger.Block, tip ledger.Tip) {
 			// The round began after this process, so rounds have resumed.
 			s.acceptsGuests.Store(false)
 		}
-		s.elector.RecordBlock()
-		s.removeDiagnosis(tip.Round)
+		if block.Header.IsClosing() {
+			s.addDiagnosis(tip.Round)
+		} else {
+			s.elector.RecordBlock()
+			s.removeDiagnosis(tip.Round)
+		}
 		switch {
 		case s.replica == nil:
 		case hadEntries: // The other workers have got the same messages as this server's own.

@@ -49,6 +49,8 @@ type supervision struct {
 	stallTime time.Duration
 	// servingTime is since when the server has served members under its configuration, with a quorum in its own group and without suspension.
 	servingTime time.Duration
+	// closingHash is that of the latest closing candidate that the server has endorsed.
+	closingHash ledger.Hash
 	// smallRoundCount is the number of consecutive verdicts with too few participants.
 	smallRoundCount int
 }
@@ -79,6 +81,7 @@ func (s *Server) supervise() error {
 	if s.isServing && !s.isSuspended() {
 		s.worker.ConfirmHeight(s.tip.Height, s.detector.GetConfirmationTime(s.tip.Height))
 	}
+	s.closeVoidRound()
 	if round := protocol.GetOverdueRound(s.tip.Configuration, s.clock.Now()); round != s.supervision.overdueRound && s.isServing {
 		s.supervision.overdueRound = round
 		return s.endRound(round)

@@ -46,15 +46,23 @@ func (s *Server) diagnoseRound(round uint64) diagnosis {
 // the earlier rounds that have expired without a block.
 func (s *Server) recordVoidRounds(round uint64) {
 	// Round numbers repeat after rounds become longer or ledger time steps back.
-	diagnoses := slices.DeleteFunc(s.supervision.diagnoses, func(d diagnosis) bool { return d.round >= round })
+	s.supervision.diagnoses = slices.DeleteFunc(s.supervision.diagnoses, func(d diagnosis) bool { return d.round > max(round, s.tip.Round) })
 	if round > s.tip.Round && !s.isStartingUp() {
-		diagnoses = append(diagnoses, s.diagnoseRound(round))
+		s.removeDiagnosis(round)
+		s.addDiagnosis(round)
 	}
-	expiredRound := s.getExpiredRound()
+	diagnoses, expiredRound := s.supervision.diagnoses, s.getExpiredRound()
 	for ; len(diagnoses) > 0 && diagnoses[0].round <= expiredRound; diagnoses = diagnoses[1:] {
 		s.recorder.RecordVoidRound(diagnoses[0].round, diagnoses[0].reason, diagnoses[0].group, diagnoses[0].serverNames...)
 	}
 	s.supervision.diagnoses = diagnoses
+}
+
+// addDiagnosis is called at the report deadline of a round without a block, and at its closing block. The first call counts.
+func (s *Server) addDiagnosis(round uint64) {
+	if s.replica != nil && round > s.getExpiredRound() && !slices.ContainsFunc(s.supervision.diagnoses, func(d diagnosis) bool { return d.round == round }) {
+		s.supervision.diagnoses = append(s.supervision.diagnoses, s.diagnoseRound(round))
+	}
 }
 
 // removeDiagnosis is called when round gets its block.

@@ -16,7 +16,9 @@ import (
 type chainChecker struct {
 	// damagedRounds are those of the blocks with a damaged table.
 	damagedRounds []uint64
-	sim           *simulation
+	// closedRounds have a closing block.
+	closedRounds []uint64
+	sim          *simulation
 	// tips[h] is the position after height h.
 	tips []ledger.Tip
 	// windowEnds[h] is the last round of the attempt window of the block at height h. It never decreases.
@@ -93,6 +95,12 @@ func (c *chainChecker) appendBlock(p *process, height uint64) error {
 	windowEnd := protocol.GetAttemptWindowEnd(tip.Configuration.Parameters.RoundDuration, tip.Round, block.Header.NamedRounds)
 	if windowEnd < c.windowEnds[height-1] {
 		return fmt.Errorf("its last named round is %d, expected at least %d", windowEnd, c.windowEnds[height-1])
+	}
+	if block.Header.IsClosing() {
+		if c.closedRounds = append(c.closedRounds, tip.Round); windowEnd != c.windowEnds[height-1] {
+			return fmt.Errorf("it has neither a table nor a change, and its last named round is %d, expected %d", windowEnd, c.windowEnds[height-1])
+		}
+		s.countEvent("chain/closing block")
 	}
 	c.tips, c.windowEnds = append(c.tips, tip), append(c.windowEnds, windowEnd)
 	if block.Change != nil {

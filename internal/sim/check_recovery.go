@@ -125,7 +125,7 @@ func (r *recoveryMeter) checkRepetition(c *socket, kind node.Kind, body []byte) 
 
 // recordBlock precedes the extension of the chain by header.
 func (r *recoveryMeter) recordBlock(header *ledger.Header) {
-	if r == nil {
+	if r == nil || header.IsClosing() {
 		return
 	}
 	s, previous := r.sim, r.sim.chain.getTip()

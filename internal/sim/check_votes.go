@@ -172,10 +172,10 @@ func (c *voteChecker) recordProposal(m *consensus.Message, reference *protocol.P
 	must.Succeed(codec.Unmarshal(proposal.Candidate, candidate))
 	c.candidates[m.Prevote.ValueHash] = candidate
 	if candidate.Table == ledger.TableAbsent {
-		if proposal.Change == nil || len(candidate.Ciphertexts) > 0 {
-			c.sim.reportViolation(PropertyTable, "the candidate of round %d has no table, and has ciphertexts or no change", candidate.Round)
+		if len(candidate.Ciphertexts) > 0 || candidate.ParticipantCount > 0 {
+			c.sim.reportViolation(PropertyTable, "the candidate of round %d has no table, and has ciphertexts or participants", candidate.Round)
 		}
-		c.sim.countEvent("round/change without a table")
+		c.sim.countEventIf(proposal.Change != nil, "round/change without a table")
 		return
 	}
 	c.sim.rounds.checkCandidate(candidate)

@@ -213,7 +213,9 @@ func (meter *serviceMeter) computeLatency(m *machine, submitTime time.Duration) 
 func (meter *serviceMeter) finishMeasurement() serviceCost {
 	s := meter.sim
 	endTime, end := s.now, s.chain.getTip()
-	blockCount := len(slices.DeleteFunc(slices.Clone(s.chain.tips), func(tip ledger.Tip) bool { return tip.Round <= meter.startRound }))
+	blockCount := len(slices.DeleteFunc(slices.Clone(s.chain.tips), func(tip ledger.Tip) bool {
+		return tip.Round <= meter.startRound || slices.Contains(s.chain.closedRounds, tip.Round)
+	}))
 	cost := serviceCost{
 		voidCount: int(end.Round-meter.startRound) - blockCount, aggregatorChanges: meter.aggregatorChanges,
 		workerChanges: float64(s.recovery.workerChangeCount) / float64(len(meter.traces)),

@@ -24,13 +24,18 @@ type headerHistory struct {
 type headerDigest struct {
 	height, round      uint64
 	previousHash, hash ledger.Hash
-	participantCount   int
 	namedRounds        uint32
+	// A header with isClosing has the participantCount of its predecessor.
+	participantCount int
+	isClosing        bool
 }
 
 func (h headerHistory) appendHeader(header *ledger.Header) headerHistory {
 	copy(h.latest[1:], h.latest[:])
-	h.latest[0], h.schedule = headerDigest{header.Height, header.Round, header.PreviousHash, header.Hash(), int(header.ParticipantCount), admission.GetNamedRounds(header)}, h.schedule.Append(header)
+	h.latest[0], h.schedule = headerDigest{header.Height, header.Round, header.PreviousHash, header.Hash(), admission.GetNamedRounds(header), int(header.ParticipantCount), header.IsClosing()}, h.schedule.Append(header)
+	if header.IsClosing() {
+		h.latest[0].participantCount = h.latest[1].participantCount
+	}
 	return h
 }
 
@@ -52,7 +57,7 @@ func (h *headerHistory) checkParticipation(round uint64) (hasBlock, isNormal boo
 	count, maxCount := 0, 0
 	for _, header := range h.latest {
 		maxCount = max(maxCount, header.participantCount)
-		if header.round == round {
+		if header.round == round && !header.isClosing {
 			hasBlock, count = true, header.participantCount
 		}
 	}

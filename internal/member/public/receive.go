@@ -36,11 +36,12 @@ func (c *connection) handleAnnouncement(encoded []byte) error {
 		l.mutex.Unlock()
 	}
 	l.headers.addHeader(c.group, &announcement.Block)
-	if announcement.ContentID == (delivery.ContentID{}) {
+	if announcement.ContentID != (delivery.ContentID{}) {
+		c.announcedHeight = header.Height
+		l.announcedHeight.Store(header.Height)
+	} else if !header.IsClosing() {
 		return nil
 	}
-	c.announcedHeight = header.Height
-	l.announcedHeight.Store(header.Height)
 	return l.assembleBlocks(func(assembler *delivery.Assembler) error {
 		assembler.AddAnnouncement(c.group, announcement)
 		return nil

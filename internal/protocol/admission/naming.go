@@ -14,6 +14,11 @@ import (
 func (s *Schedule) NameRounds(header *ledger.Header, roundDuration time.Duration, request Request) {
 	previous, window := &s.decisions[0], GetWindow(roundDuration)
 	named, lead := previous.namedRounds>>(header.Round-previous.round), uint64(request.LeadRounds)
+	if header.IsClosing() && named != 0 {
+		// No member's share is in this block, so it extends no attempt window and no lease.
+		header.Gap, header.NamedRounds = previous.gap, named
+		return
+	}
 	if header.Gap = request.Gap; request.Gap == 0 && lead <= window {
 		if lead = max(lead, 1); previous.getMeanGap() == 0 || header.Round > previous.getLastRound() {
 			lead = min(lead, uint64(bits.Len32(named))+1) // members use the next rounds as fallback rounds

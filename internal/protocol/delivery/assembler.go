@@ -59,7 +59,7 @@ func (a *Assembler) AddStripe(group uint8, frame []byte) error {
 	return nil
 }
 
-// AddAnnouncement adds an announcement of a group from which the member takes a stripe.
+// AddAnnouncement adds an announcement of a group from which the member takes a stripe, or of a closing block, which has none.
 func (a *Assembler) AddAnnouncement(group uint8, announcement *Announcement) {
 	excessCount := max(0, len(a.announcements[group])+1-maxQueueLength)
 	a.announcements[group] = append(slices.Delete(a.announcements[group], 0, excessCount), announcement)
@@ -72,6 +72,17 @@ func (a *Assembler) AddAnnouncement(group uint8, announcement *Announcement) {
 func (a *Assembler) AssembleBlock(height uint64, accept func(block *ledger.Block, buffer []byte) error) (isAccepted bool, errs [ledger.GroupCount]error) {
 	a.dropBelow(height)
 	for group := range uint8(ledger.GroupCount) {
+		if index := slices.IndexFunc(a.announcements[group], func(announcement *Announcement) bool {
+			return announcement.Block.Header.Height == height && announcement.Block.Header.IsClosing()
+		}); index >= 0 {
+			summary := a.announcements[group][index].Block
+			a.announcements[group] = slices.Delete(a.announcements[group], index, index+1)
+			if errs[group] = accept(&ledger.Block{Header: summary.Header, Certificate: summary.Certificate}, nil); errs[group] == nil {
+				a.dropBelow(height + 1)
+				return true, errs
+			}
+			continue
+		}
 		// After a failover, a group has announced one block with two contents.
 		var padded []byte
 		var header stripeHeader

@@ -80,6 +80,25 @@ func (a *Aggregator) ListAwaitedServers(number uint64) []ledger.ServerID {
 	return slices.DeleteFunc(a.listPeers(r.committee), func(peer ledger.ServerID) bool { return !slices.Contains(groups, peer.Group) })
 }
 
+// HasEndorsed reports whether this replica has signed the table of round number.
+func (a *Aggregator) HasEndorsed(number uint64) bool {
+	r := a.rounds[number]
+	return r != nil && r.isEndorsed
+}
+
+// IsLostByServers reports whether round number cannot succeed although enough members have submitted.
+func (a *Aggregator) IsLostByServers(number uint64) bool {
+	switch r := a.rounds[number]; {
+	case r == nil || r.audit == nil:
+		return false
+	case r.failure == telemetry.VoidDifferentKeys:
+		return true
+	case r.failure == telemetry.VoidTooFewParticipants:
+		return slices.Max(r.audit.listedCounts[:]) >= a.Configuration.MinParticipants()
+	}
+	return slices.ContainsFunc(a.ListAwaitedServers(number), func(id ledger.ServerID) bool { return !a.IsReady(id) })
+}
+
 // findShortGroup returns the group that listed the fewest members, if only some groups
 // listed fewer than requiredCount.
 func (r *auditResult) findShortGroup(requiredCount int) uint8 {

@@ -48,6 +48,11 @@ func (d *Detector) GetCurrentAggregator(group uint8) (aggregator ledger.ServerID
 	return d.GetAggregator(group, d.identity.Configuration.RoundAt(d.clock.Now()))
 }
 
+// GetNextAggregator is GetAggregator for the rounds after every announced change.
+func (d *Detector) GetNextAggregator(group uint8) (aggregator ledger.ServerID, isFound bool) {
+	return d.GetAggregator(group, distantRound)
+}
+
 func (d *Detector) findNominee(group uint8, round uint64) (nominee ledger.ServerID, isFound bool) {
 	replicas := d.identity.ListGroupReplicas(group)
 	var voteCounts [ledger.MaxReplicaCount]int

@@ -8,7 +8,10 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-// candidatePool holds at most one endorsement per replica and unexpired round.
+// maxEndorsementCount covers a round's table, and its closing block before and after a further election.
+const maxEndorsementCount = 3
+
+// candidatePool holds at most maxEndorsementCount endorsements per replica and unexpired round.
 type candidatePool struct {
 	endorsements []receivedEndorsement
 }
@@ -20,13 +23,27 @@ type receivedEndorsement struct {
 	aggregators [ledger.GroupCount]uint8
 }
 
-func (p *candidatePool) findEndorsement(round uint64, sender ledger.ServerID) *protocol.Endorsement {
+func (p *candidatePool) findEndorsement(round uint64, sender ledger.ServerID, hash ledger.Hash) *protocol.Endorsement {
 	for _, e := range p.endorsements {
-		if e.Round == round && e.sender == sender {
+		if e.Round == round && e.sender == sender && e.Hash == hash {
 			return e.Endorsement
 		}
 	}
 	return nil
+}
+
+func (p *candidatePool) countEndorsements(round uint64, sender ledger.ServerID) (count int) {
+	for _, e := range p.endorsements {
+		if e.Round == round && e.sender == sender {
+			count++
+		}
+	}
+	return count
+}
+
+// HasEndorsement reports whether sender has endorsed the candidate of round that has hash.
+func (r *Replica) HasEndorsement(round uint64, sender ledger.ServerID, hash ledger.Hash) bool {
+	return r.candidates.findEndorsement(round, sender, hash) != nil
 }
 
 // listProposals returns the candidates that all three groups endorsed, lowest
@@ -36,7 +53,7 @@ func (p *candidatePool) listProposals() []protocol.Proposal {
 	for _, e := range p.endorsements {
 		proposal, signatureCount := protocol.Proposal{Candidate: e.Candidate}, 0
 		for group, index := range e.aggregators {
-			if other := p.findEndorsement(e.Round, ledger.ServerID{Group: uint8(group), Index: index}); other != nil && other.Hash == e.Hash {
+			if other := p.findEndorsement(e.Round, ledger.ServerID{Group: uint8(group), Index: index}, e.Hash); other != nil {
 				proposal.Signatures[group] = other.Signature
 				signatureCount++
 			}
@@ -54,7 +71,8 @@ func (r *Replica) DropCandidates() { r.candidates = candidatePool{} }
 // HandleEndorsement adds an aggregator's signature of a candidate.
 func (r *Replica) HandleEndorsement(sender ledger.ServerID, endorsement *protocol.Endorsement) error {
 	pool := &r.candidates
-	if r.identity == nil || endorsement.Round > protocol.GetOpenRound(r.tip.Configuration, r.Clock.Now()) || pool.findEndorsement(endorsement.Round, sender) != nil {
+	if r.identity == nil || endorsement.Round > protocol.GetOpenRound(r.tip.Configuration, r.Clock.Now()) ||
+		r.HasEndorsement(endorsement.Round, sender, endorsement.Hash) || pool.countEndorsements(endorsement.Round, sender) == maxEndorsementCount {
 		return nil
 	}
 	received := receivedEndorsement{Endorsement: endorsement, sender: sender}
@@ -102,9 +120,11 @@ func (r *Replica) offerCandidate(h *height) {
 	for _, proposal := range proposals {
 		proposal.Change = r.change
 		data := codec.Marshal(&proposal)
-		if verified, err := verifyProposal(r.tip, data); err == nil && r.canDecrypt(r.tip, r.identity.Self.Group, &verified.candidate) {
+		if verified, err := verifyProposal(r.tip, data); err == nil && r.canOrder(r.tip, r.identity.Self.Group, verified) {
 			h.offered, h.reference = data, &protocol.ProposalReference{CandidateHash: verified.candidateHash, Signatures: proposal.Signatures, Change: proposal.Change}
-			r.sendToWorkers(&protocol.Message{EncryptedEntries: protocol.NewEncryptedEntries(&verified.candidate)})
+			if !verified.isClosing() {
+				r.sendToWorkers(&protocol.Message{EncryptedEntries: protocol.NewEncryptedEntries(&verified.candidate)})
+			}
 			h.instance.SetCandidate(r.Host.Now(), data)
 			return
 		}

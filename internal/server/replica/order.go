@@ -56,7 +56,7 @@ func (r *Replica) newConsensusOptions() consensus.Options {
 				return true
 			}
 			verified, err := verifyProposal(tip, data)
-			return err == nil && r.canDecrypt(tip, group, &verified.candidate)
+			return err == nil && r.canOrder(tip, group, verified)
 		},
 	}
 }

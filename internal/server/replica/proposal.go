@@ -25,6 +25,17 @@ type decodedProposal struct {
 
 func (p *decodedProposal) isEarlierVersion() bool { return p.version1 != nil || p.version2 != nil }
 
+// isClosing is ledger.Header.IsClosing for the block of p.
+func (p *decodedProposal) isClosing() bool {
+	return p.candidate.Table == ledger.TableAbsent && p.Change == nil
+}
+
+// canOrder reports whether this replica may vote for p, a result of verifyProposal. A closing
+// block names no new round, so one of its predecessor's must remain.
+func (r *Replica) canOrder(tip ledger.Tip, group uint8, p *decodedProposal) bool {
+	return r.canDecrypt(tip, group, &p.candidate) && (!p.isClosing() || p.candidate.Round < r.history.schedule.GetLastNamedRound())
+}
+
 // decodeProposal decodes data and applies its change. It verifies no aggregator's signature.
 func decodeProposal(tip ledger.Tip, data []byte) (*decodedProposal, error) {
 	p := &decodedProposal{nextConfiguration: tip.Configuration}
@@ -80,8 +91,8 @@ func verifyProposal(tip ledger.Tip, data []byte) (*decodedProposal, error) {
 		return nil, fmt.Errorf("candidate has round %d, expected a round above %d", candidate.Round, tip.Round)
 	case candidate.WitnessedHeight > tip.Height:
 		return nil, fmt.Errorf("a participant of round %d has height %d, and the tip has height %d", candidate.Round, candidate.WitnessedHeight, tip.Height)
-	case candidate.Table == ledger.TableAbsent && (p.Change == nil || len(candidate.Ciphertexts) > 0):
-		return nil, fmt.Errorf("candidate of round %d has no table, so it must have a change and no ciphertexts", candidate.Round)
+	case candidate.Table == ledger.TableAbsent && (candidate.ParticipantCount > 0 || len(candidate.Ciphertexts) > 0):
+		return nil, fmt.Errorf("candidate of round %d has no table, so it must have no participants and no ciphertexts", candidate.Round)
 	}
 	if _, err := newAttemptContext(tip, candidate); err != nil {
 		return nil, err

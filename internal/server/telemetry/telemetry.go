@@ -179,7 +179,9 @@ func (r *Recorder) CountShares(result ShareResult, count int) {
 // RecordBlock records the next certified block.
 func (r *Recorder) RecordBlock(header *ledger.Header) {
 	r.entries.Add(float64(header.EntryCount))
-	r.participants.Set(float64(header.ParticipantCount))
+	if !header.IsClosing() {
+		r.participants.Set(float64(header.ParticipantCount))
+	}
 	r.allowance.Set(float64(header.Admission.Allowance))
 	r.stride.Set(admission.GetMeanGap(header).GetRounds())
 }

@@ -65,16 +65,20 @@ func (w *Worker) AddBlock(block *ledger.Block) (hadEntries bool) {
 	next := &certifiedBlock{round: header.Round, height: header.Height, releaseTime: w.getReleaseTime(header.Round)}
 	announcement := delivery.Announcement{Block: ledger.Summary{Header: *header, Certificate: block.Certificate}}
 	next.shortAnnouncement = announcement.Encode(0)
-	if early := w.fanout.takeContent(block); early != nil {
+	switch early := w.fanout.takeContent(block); {
+	case header.IsClosing(): // Its summary is the whole block.
+	case early != nil:
 		next.content, announcement.IsEncrypted, announcement.Keys, announcement.PaddingDigest = early.content, true, early.keys.Keys, early.paddingDigest
-	} else {
+	default:
 		next.content = newSharedContent(parameters, header.Round, announcement.EncodeContent(block))
 	}
-	announcement.ContentID = next.content.ID
-	next.announcement = announcement.Encode(parameters.GetAttemptCount())
+	if next.content != nil {
+		announcement.ContentID = next.content.ID
+		next.announcement = announcement.Encode(parameters.GetAttemptCount())
+	}
 	w.fanout.queue = appendBounded(w.fanout.queue, next)
 	w.releaseFrames(w.options.Clock.Now())
-	return next.content.IsEncrypted
+	return announcement.IsEncrypted
 }
 
 // SkipTo is AddBlock for a server that jumps to the header of a checkpoint. It drops the older
@@ -140,12 +144,12 @@ func (w *Worker) notifyMembers(firstRound, endRound uint64, includesProbes bool)
 }
 
 // sendSummaries sends the summary frames of block, and queues the stripes that have not
-// been queued before. A block without content stands for a round that has none.
+// been queued before. A block without announcement stands for a round that has none.
 func (w *Worker) sendSummaries(block *certifiedBlock) {
 	isReport := block.round > w.fanout.reportedRound
 	w.fanout.reportedRound = max(w.fanout.reportedRound, block.round)
 	firstRound := block.round
-	if block.content != nil {
+	if block.shortAnnouncement != nil {
 		firstRound = w.findFirstRecipientRound(block.round)
 	}
 	w.visitRecipients(firstRound, func(session *Session) {
