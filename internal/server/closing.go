@@ -36,7 +36,7 @@ func (s *Server) closeVoidRound() {
 	}
 	hash := protocol.ComputeCandidateHash(s.identity.LedgerID, configuration, codec.Marshal(candidate))
 	isRequested := slices.ContainsFunc(signers[:], func(signer ledger.ServerID) bool { return s.replica.HasEndorsement(round, signer, hash) })
-	if hash != s.supervision.closingHash && (isRequested || hasFailedAggregator || s.aggregator.IsLostByServers(round)) {
+	if hash != s.supervision.closingHash && (isRequested || hasFailedAggregator || s.aggregator.IsLostByServers(round, s.decidedCandidate.Aggregators)) {
 		s.supervision.closingHash = hash
 		s.identity.EndorseCandidate(candidate, s.send)
 	}

@@ -52,9 +52,10 @@ func (l *links) sendEarlyParts(r *roundShares, wasStalled bool) {
 // canCompleteSubmission reports whether c, which has the early part, gets the late part even
 // if active is another worker. A worker waits for a missing late part until its deadline, which
 // delays every member. On a long path, active would not get the early part in time. So the
-// member changes between the parts only if the worker has failed, or on a short path has become suspect.
+// member changes between the parts only if the worker has failed, or has become suspect on a short path or by
+// its ejection. The others then stay open longer, and no round waits for it.
 func (c *connection) canCompleteSubmission(active *workerRecord, path pathEstimate, now time.Duration) bool {
-	return c.isResponsive() && (path.isLong || c.worker.getSuspicionEnd(now) <= active.getSuspicionEnd(now))
+	return c.isResponsive() && (path.isLong && c.worker.ejectionEnd <= now || c.worker.getSuspicionEnd(now) <= active.getSuspicionEnd(now))
 }
 
 // selectLateWorkers returns the worker of each group that gets the late part of r, or nil.

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/server/telemetry"
 	"meridian.example/meridian/ledger"
 )
@@ -86,15 +87,16 @@ func (a *Aggregator) HasEndorsed(number uint64) bool {
 	return r != nil && r.isEndorsed
 }
 
-// IsLostByServers reports whether round number cannot succeed although enough members have submitted.
-func (a *Aggregator) IsLostByServers(number uint64) bool {
+// IsLostByServers reports whether round number cannot succeed for another reason than absent members.
+// previous had the latest block. After a change of committee, workers do not list the members that name its keys.
+func (a *Aggregator) IsLostByServers(number uint64, previous protocol.Committee) bool {
 	switch r := a.rounds[number]; {
 	case r == nil || r.audit == nil:
 		return false
 	case r.failure == telemetry.VoidDifferentKeys:
 		return true
 	case r.failure == telemetry.VoidTooFewParticipants:
-		return slices.Max(r.audit.listedCounts[:]) >= a.Configuration.MinParticipants()
+		return r.committee != previous || slices.Max(r.audit.listedCounts[:]) >= a.Configuration.MinParticipants()
 	}
 	return slices.ContainsFunc(a.ListAwaitedServers(number), func(id ledger.ServerID) bool { return !a.IsReady(id) })
 }
