@@ -98,7 +98,7 @@ type Candidate struct {
 	// may only be ordered above it.
 	WitnessedHeight uint64
 	// Table is copied into the header. It is ledger.TableAbsent in a candidate that only
-	// carries a configuration change.
+	// carries a configuration change, or closes a void round.
 	Table ledger.TableState
 	// Requests are the groups' requests, whose median decides the rounds that the header names.
 	Requests [ledger.GroupCount]admission.Request

@@ -12,7 +12,7 @@ const rareSeedCount = 3000
 // enough that a range of the respective size does not miss it by chance.
 var (
 	commonEvents = []string{
-		"catch-up/member", "catch-up/replica", "catch-up/worker", "fan-out/entry keys", "chain/entry", "chain/skipped round",
+		"catch-up/member", "catch-up/replica", "catch-up/worker", "fan-out/entry keys", "chain/entry", "chain/skipped round", "chain/closing block",
 		"catch-up/checkpoint", "client/request failed", "client/saved request repeated",
 		"consensus/decision after a view change", "consensus/decision sent", "consensus/lock sent", "consensus/lost disk reported",
 		"disk/error/read", "disk/error/write", "disk/error/sync", "disk/hang/sync", "disk/power loss/write", "disk/power loss/sync/",

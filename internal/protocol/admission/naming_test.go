@@ -76,6 +76,13 @@ func TestNamesFollowTheRequest(t *testing.T) {
 	}
 }
 
+func TestClosingHeaderNamesNoNewRound(t *testing.T) {
+	schedule := admission.NewSchedule(parameters).Append(&ledger.Header{Height: 7, Round: 100, Gap: 2, NamedRounds: 0b101010})
+	header := &ledger.Header{Height: 8, Round: 102, Table: ledger.TableAbsent}
+	schedule.NameRounds(header, time.Second, admission.Request{})
+	testutil.RequireEqual(t, "named rounds and gap", [2]uint32{header.NamedRounds, uint32(header.Gap)}, [2]uint32{0b1010, 2})
+}
+
 func TestFirstHeaderAfterAnUpgradeCoversEveryEarlierWindow(t *testing.T) {
 	schedule, header := admission.NewSchedule(parameters).Append(&ledger.Header{IsVersion2: true, Height: 7, Round: 100}), &ledger.Header{Height: 8, Round: 102}
 	schedule.NameRounds(header, time.Second, admission.Request{})

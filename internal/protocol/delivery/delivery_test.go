@@ -54,6 +54,19 @@ func TestAnyCountStripesYieldTheBlock(t *testing.T) {
 	}
 }
 
+func TestClosingBlockNeedsOnlyOneValidAnnouncement(t *testing.T) {
+	chain, verify := newChain(0)
+	block := ledgertest.BuildBlock(chain.Tip(), chain.Tip().Round+1, nil, nil)
+	block.Header.Table, block.Header.ParticipantCount = ledger.TableAbsent, 0
+	block = chain.CommitBlock(block)
+	var assembler delivery.Assembler
+	assembler.AddAnnouncement(0, &delivery.Announcement{Block: ledger.Summary{Header: block.Header}})
+	assembler.AddAnnouncement(2, &delivery.Announcement{Block: ledger.Summary{Header: block.Header, Certificate: block.Certificate}})
+	isAccepted, errs := assembler.AssembleBlock(1, verify)
+	testutil.RequireEqual(t, "block is accepted", isAccepted, true)
+	testutil.RequireEqual(t, "errors of groups 0 and 2", [2]bool{errs[0] != nil, errs[2] != nil}, [2]bool{true, false})
+}
+
 func TestStripeWithoutBytesIsRefused(t *testing.T) {
 	frame := node.AcquireBuffer(22)
 	copy(frame, []byte{20: 2, 21: 5})

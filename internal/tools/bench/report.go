@@ -160,7 +160,8 @@ func (r *Report) measureBlocks(configuration *ledger.Configuration, chain ledger
 	var admittedWrites float64
 	hasBlock, isSkipped := make(map[uint64]bool), make(map[uint64]bool)
 	for _, block := range chain.Blocks[:chain.FinalHeight] {
-		if block.Round < firstRound {
+		// A block without participants only closes a void round.
+		if block.Round < firstRound || block.ParticipantCount == 0 {
 			continue
 		}
 		if r.Blocks++; r.Blocks == 1 || block.ParticipantCount < r.MinParticipantCount {

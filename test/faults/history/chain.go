@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/ledger"
 )
 
@@ -106,21 +107,28 @@ func (c *checker) checkCertificate(node string, block *client.Block) {
 // checkChain checks the links between blocks and indexes their entries.
 func (c *checker) checkChain() {
 	previous := &client.Block{Hash: c.genesis.LedgerID()}
+	// The round of a closing block counts as void. closingCount such blocks follow that of lastRound.
+	var lastRound, closingCount uint64
 	for _, height := range slices.Sorted(maps.Keys(c.blocks)) {
 		block := c.blocks[height]
+		isClosing := block.Table == ledger.TableAbsent.String() && c.getConfiguration(height+1) == c.getConfiguration(height)
 		switch {
 		case height != previous.Height+1:
 			c.reportViolation(RuleIncomplete, "no node delivered height %d", previous.Height+1)
 		case block.PreviousHash != previous.Hash || block.Round <= previous.Round:
 			c.reportViolation(RuleFork, "block %d of round %d does not extend block %s of round %d", height, block.Round, previous.Hash, previous.Round)
-		case height > 1:
-			c.VoidRoundCount += block.Round - previous.Round - 1
-			c.MaxRoundGap = max(c.MaxRoundGap, block.Round-previous.Round)
+		case height > 1 && !isClosing:
+			c.VoidRoundCount += block.Round - lastRound - 1
+			c.MaxRoundGap = max(c.MaxRoundGap, block.Round-lastRound)
+		}
+		if closingCount++; !isClosing {
+			lastRound, closingCount = block.Round, 0
 		}
 		c.countCase(RuleParticipants)
 		if block.Table == ledger.TableAbsent.String() { // checkPadding requires that it has no entry.
-			if block.ParticipantCount != 0 || c.getConfiguration(height+1) == c.getConfiguration(height) {
-				c.reportViolation(RuleParticipants, "block %d has no table and %d participants, expected none and a change", height, block.ParticipantCount)
+			if window := protocol.GetAttemptWindow(c.getConfiguration(height).Parameters.RoundDuration); block.ParticipantCount != 0 || closingCount >= window {
+				c.reportViolation(RuleParticipants, "block %d has no table and %d participants, and ends %d closing blocks, expected 0 and fewer than %d",
+					height, block.ParticipantCount, closingCount, window)
 			}
 		} else if size := c.getConfiguration(height).CountActiveMembers(); 2*block.ParticipantCount <= size || block.ParticipantCount > size {
 			c.reportViolation(RuleParticipants, "block %d has %d participants of %d members", height, block.ParticipantCount, size)

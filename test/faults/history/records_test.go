@@ -39,6 +39,16 @@ func (s *scenario) saveWithoutTable(change *ledger.Change) {
 	s.deliverBlock(s.chain.CommitBlock(block))
 }
 
+func saveClosingBlocks(blockCount int, participantCount uint32) func(*scenario) {
+	return func(s *scenario) {
+		for range blockCount {
+			block := ledgertest.BuildBlock(s.chain.Tip(), s.chain.Tip().Round+1, nil, nil)
+			block.Header.Table, block.Header.ParticipantCount = ledger.TableAbsent, participantCount
+			s.deliverBlock(s.chain.CommitBlock(block))
+		}
+	}
+}
+
 func saveShortTables(blockCount, missingCount int) func(*scenario) {
 	return func(s *scenario) {
 		for range blockCount {
@@ -111,17 +121,16 @@ func TestCheckRecordsAndPadding(t *testing.T) {
 		"collision":              {"", func(s *scenario) { s.saveTable(ledger.TableDecoded, 2) }},
 		"overflow":               {"", func(s *scenario) { s.saveTable(ledger.TableOverflowed, 32) }},
 		"change without a table": {"", func(s *scenario) { s.saveWithoutTable(&ledger.Change{Revoke: toRevoked.Recipients}) }},
-		"no change and no table": {RuleParticipants, func(s *scenario) {
-			s.saveWithoutTable(&ledger.Change{Revoke: toRevoked.Recipients})
-			s.events = s.events[:len(s.events)-1]
-		}},
-		"one missing decoy":    {RulePadding, func(s *scenario) { s.saveTable(ledger.TableDecoded, 1) }},
-		"no padding":           {RulePadding, saveShortTables(10, 30)},
-		"short table":          {RulePadding, func(s *scenario) { s.saveTable(ledger.TableShort, 6) }},
-		"opened overflow":      {RulePadding, func(s *scenario) { s.saveTable(ledger.TableOverflowed, 0) }},
-		"surplus decoy":        {RulePadding, func(s *scenario) { s.deliverBlock(s.chain.AppendBlock(append(s.addDecoys(), s.addDecoys()[0])...)) }},
-		"persistent shortfall": {RulePadding, saveShortTables(25, 2)},
-		"reversed pack":        {RuleInbox, func(s *scenario) { slices.Reverse(s.findEvent(KindInbox, 2).Records) }},
+		"closed rounds":          {"", saveClosingBlocks(2, 0)},
+		"a whole window closed":  {RuleParticipants, saveClosingBlocks(3, 0)},
+		"members without table":  {RuleParticipants, saveClosingBlocks(1, 3)},
+		"one missing decoy":      {RulePadding, func(s *scenario) { s.saveTable(ledger.TableDecoded, 1) }},
+		"no padding":             {RulePadding, saveShortTables(10, 30)},
+		"short table":            {RulePadding, func(s *scenario) { s.saveTable(ledger.TableShort, 6) }},
+		"opened overflow":        {RulePadding, func(s *scenario) { s.saveTable(ledger.TableOverflowed, 0) }},
+		"surplus decoy":          {RulePadding, func(s *scenario) { s.deliverBlock(s.chain.AppendBlock(append(s.addDecoys(), s.addDecoys()[0])...)) }},
+		"persistent shortfall":   {RulePadding, saveShortTables(25, 2)},
+		"reversed pack":          {RuleInbox, func(s *scenario) { slices.Reverse(s.findEvent(KindInbox, 2).Records) }},
 		"record packed twice": {RuleDuplicated, func(s *scenario) {
 			saveEntry(s, "s2")
 			status := &client.EntryStatus{ID: getListing(s).Records[0].ID, EntryIDs: []ledger.Hash{getID("s2")}, State: client.StateQueued}
