@@ -69,7 +69,9 @@ type verifiedBlock struct {
 
 // chainState is an immutable snapshot of the chain.
 type chainState struct {
-	tip ledger.Tip
+	// closingCount is the number of closing blocks at the end of the chain. Their rounds are void.
+	closingCount int
+	tip          ledger.Tip
 	// summaries is mailbox.View.Summaries.
 	summaries []*ledger.Summary
 	headers   headerHistory
@@ -119,6 +121,7 @@ func (s *chainState) extend(tip ledger.Tip, header *ledger.Header) *chainState {
 	extended.tip, extended.headers = tip, s.headers.appendHeader(header)
 	extended.identity, extended.gap = s.identity.applyConfiguration(tip.Configuration), extended.headers.schedule.GetRecentGap()
 	extended.tables.addTable(header.Table)
+	extended.closingCount = countConsecutive(s.closingCount, header.IsClosing())
 	return &extended
 }
 

@@ -138,7 +138,8 @@ func (m *monitor) checkConnections(pool *workerPool, fetchFailure string, now ti
 }
 
 func (m *monitor) checkProgress(state *chainState, groupsWithoutQuorum uint8) {
-	m.stalledRounds, m.stalledHeight = countConsecutive(m.stalledRounds, state.tip.Height == m.stalledHeight), state.tip.Height
+	height := state.tip.Height - uint64(state.closingCount)
+	m.stalledRounds, m.stalledHeight = countConsecutive(m.stalledRounds, height == m.stalledHeight), height
 	overdueCount := m.stalledRounds / int(state.getInterval())
 	m.pausedGroups, m.pausedRounds = 0, min(m.pausedRounds, m.stalledRounds)
 	if overdueCount >= alarmRounds && groupsWithoutQuorum != 0 {

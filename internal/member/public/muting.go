@@ -25,7 +25,9 @@ func (n *Node) withholdIfMuted(round uint64) bool {
 	defer l.mutex.Unlock()
 	var isMuted bool
 	if namesRound(headers.latest[0]) {
-		isMuted = !slices.ContainsFunc(headers.latest[:], func(header headerDigest) bool { return namesRound(header) && !l.history.lacksOutcome(header.round) })
+		isMuted = !slices.ContainsFunc(headers.latest[:], func(header headerDigest) bool {
+			return namesRound(header) && !header.isClosing && !l.history.lacksOutcome(header.round)
+		})
 	} else if l.barrier.round != 0 && state.tip.Round >= l.barrier.round { // Until then the share counts with any header.
 		isMuted = namesRound(newest) || l.mayLackHeader(n.sender.shares, max(headers.latest[0].height, state.tip.Height))
 	}

@@ -56,7 +56,7 @@ func TestAnyCountStripesYieldTheBlock(t *testing.T) {
 
 func TestClosingBlockNeedsOnlyOneValidAnnouncement(t *testing.T) {
 	chain, verify := newChain(0)
-	block := ledgertest.BuildBlock(chain.Tip(), chain.Tip().Round+1, nil, nil)
+	block := ledgertest.BuildBlock(chain.Tip, chain.Tip.Round+1, nil, nil)
 	block.Header.Table, block.Header.ParticipantCount = ledger.TableAbsent, 0
 	block = chain.CommitBlock(block)
 	var assembler delivery.Assembler

@@ -104,6 +104,11 @@ func (c *checker) checkCertificate(node string, block *client.Block) {
 	}
 }
 
+// isClosing is ledger.Header.IsClosing for the block at height.
+func (c *checker) isClosing(height uint64) bool {
+	return c.blocks[height].Table == ledger.TableAbsent.String() && c.getConfiguration(height+1) == c.getConfiguration(height)
+}
+
 // checkChain checks the links between blocks and indexes their entries.
 func (c *checker) checkChain() {
 	previous := &client.Block{Hash: c.genesis.LedgerID()}
@@ -111,7 +116,7 @@ func (c *checker) checkChain() {
 	var lastRound, closingCount uint64
 	for _, height := range slices.Sorted(maps.Keys(c.blocks)) {
 		block := c.blocks[height]
-		isClosing := block.Table == ledger.TableAbsent.String() && c.getConfiguration(height+1) == c.getConfiguration(height)
+		isClosing := c.isClosing(height)
 		switch {
 		case height != previous.Height+1:
 			c.reportViolation(RuleIncomplete, "no node delivered height %d", previous.Height+1)

@@ -20,7 +20,7 @@ type timeline struct {
 	ownRequests []*request
 	// samples are the tips with a health, and clockSamples those of a writable member.
 	samples, clockSamples []*Event
-	// steps has one element per block, in ascending order.
+	// steps has one element per block other than the closing ones, in ascending order.
 	steps []step
 }
 
@@ -120,7 +120,7 @@ func (t *timeline) loadSteps(entryCounts map[memberRound]int) {
 		}
 	}
 	lastRound := t.getRound(t.samples[len(t.samples)-1].StartTime)
-	for _, height := range slices.Sorted(maps.Keys(t.blocks)) {
+	for _, height := range slices.DeleteFunc(slices.Sorted(maps.Keys(t.blocks)), t.isClosing) {
 		round := t.blocks[height].Round
 		entryCount := entryCounts[memberRound{t.node, round}]
 		t.steps = append(t.steps, step{

@@ -117,6 +117,10 @@ func (s *sender) checkBlocks() {
 			height = tip.Height - maxHeaderCount
 		}
 		header := s.findHeader(height)
+		if header != nil && header.IsClosing() && !isSkipping { // It has no share, and so gives no process a lease.
+			s.checkedHeight = height
+			continue
+		}
 		block := lease{tip.Round, s.view.GetWindowEnd()} // These are upper bounds.
 		if header != nil {
 			block = s.newLease(header)
