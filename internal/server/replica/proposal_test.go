@@ -56,7 +56,7 @@ func TestVerifyProposal(t *testing.T) {
 func TestClosingBlockNeedsALaterNamedRound(t *testing.T) {
 	tip := protocoltest.NewChain().Tips[0]
 	r := &Replica{Options: Options{FindGroupKey: func(envelope.PublicKey) *envelope.SecretKey { return nil }}}
-	r.history.schedule = admission.NewSchedule(tip.Configuration.Parameters).Append(&ledger.Header{Height: 1, Round: 100, NamedRounds: 0b111})
+	r.history = &history{schedule: admission.NewSchedule(tip.Configuration.Parameters).Append(&ledger.Header{Height: 1, Round: 100, NamedRounds: 0b111})}
 	for round := uint64(101); round <= 104; round++ {
 		proposal := &decodedProposal{candidate: protocol.Candidate{Round: round, Table: ledger.TableAbsent}}
 		testutil.RequireEqual(t, fmt.Sprintf("canOrder in round %d without a change", round), r.canOrder(tip, 0, proposal), round < 103)
