@@ -227,6 +227,11 @@ func (s *Machines) handleStatus(previous, status *replication.NodeStatus) {
 	if previous.LeaderIndex != replication.NoMachine {
 		s.leaderTime.Store(int64(m.options.Host.Now()))
 	}
+	for index, wasConnected := range previous.IsConnected {
+		if wasConnected && !status.IsConnected[index] {
+			m.options.Logger.Info("the session with another machine has ended", "machine_index", index)
+		}
+	}
 	if mark := new(writer.Watermark); !slices.Equal(status.Annotation, previous.Annotation) && codec.Unmarshal(status.Annotation, mark) == nil {
 		s.watermark.Store(mark)
 		m.signalWork()
@@ -368,9 +373,10 @@ func (s *Machines) WaitForBarrier(ctx context.Context) error {
 func (m *Member) NewFlagUpdater() func(time.Duration, *[machines.MaxCount]machines.Peer) machines.Flags {
 	rule := &machines.Succession{Index: m.options.Machines.Index, Count: len(m.options.Machines.Addresses)}
 	return func(now time.Duration, peers *[machines.MaxCount]machines.Peer) machines.Flags {
-		flags, shouldPreempt := rule.Update(now, m.GetMachineFlags(), peers)
-		if m.SetChosenPeer(rule.HasChosenPeer()); shouldPreempt {
+		flags, cause := rule.Update(now, m.GetMachineFlags(), peers)
+		if m.SetChosenPeer(rule.HasChosenPeer()); cause != machines.CauseNone {
 			m.Preempt()
+			m.options.Logger.Info("this machine takes over", "cause", cause)
 		}
 		return flags
 	}

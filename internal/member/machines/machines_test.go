@@ -60,8 +60,8 @@ func (s scene) listPreemptions(fault func(*scene)) string {
 			case index == s.chosen:
 				own |= FlagChosen
 			}
-			flags, shouldPreempt := rules[index].Update(now, own, &peers[index])
-			if shouldPreempt {
+			flags, cause := rules[index].Update(now, own, &peers[index])
+			if cause != CauseNone {
 				s.chosen, events = index, append(events, fmt.Sprintf("%d after %v", index, (now-faultTime).Round(500*time.Millisecond)))
 			}
 			for other := range s.count {
@@ -116,8 +116,8 @@ func TestNetworkCannotRepeatPreemptionsFreely(t *testing.T) {
 				if index == chosen {
 					own |= FlagChosen
 				}
-				flags, shouldPreempt := rules[index].Update(now, own, &peers[index])
-				if shouldPreempt {
+				flags, cause := rules[index].Update(now, own, &peers[index])
+				if cause != CauseNone {
 					chosen, preemptionCount = index, preemptionCount+1
 				}
 				for other := range count {
@@ -130,5 +130,18 @@ func TestNetworkCannotRepeatPreemptionsFreely(t *testing.T) {
 		if preemptionCount > maxPreemptionCount {
 			t.Errorf("%d machines preempt %d times in 10 minutes, expected at most %d", count, preemptionCount, maxPreemptionCount)
 		}
+	}
+}
+
+// The servers refuse the other machines at once, and a machine reports being chosen only after three rounds.
+func TestStartingPeerExplainsARefusalUntilItKnowsTheChoice(t *testing.T) {
+	rule := Succession{Index: 1, Count: 2}
+	for index, step := range []struct {
+		peerFlags Flags
+		expected  bool
+	}{{0, true}, {FlagReachesServers, false}, {FlagReachesServers | FlagChosen, true}} {
+		now := time.Duration(index+1) * 100 * time.Millisecond
+		rule.Update(now, 0, &[MaxCount]Peer{{step.peerFlags, now}})
+		testutil.RequireEqual(t, fmt.Sprint("HasChosenPeer with the flags ", step.peerFlags), rule.HasChosenPeer(), step.expected)
 	}
 }

@@ -19,6 +19,16 @@ const (
 	flagHearsChosen
 )
 
+// Cause tells why a machine preempts.
+type Cause string
+
+// The values of Cause.
+const (
+	CauseNone    Cause = ""
+	CauseSilence Cause = "the chosen machine is silent"
+	CauseVacancy Cause = "the servers accept the shares of no machine"
+)
+
 const (
 	// silenceTimeout is 100 datagrams of a link at its fixed rate.
 	silenceTimeout = 500 * time.Millisecond
@@ -50,12 +60,14 @@ type Succession struct {
 	// chosenTime is when this machine last knew of a chosen one. chosenPeer is that one's index plus 1, if it was a peer.
 	chosenTime time.Duration
 	chosenPeer int
+	// hasKnownChosen is false until any machine was chosen. Until then, hasStartingPeer means that a peer has yet to learn the servers' choice.
+	hasKnownChosen, hasStartingPeer bool
 	// updateTime shows a freeze of this machine, during which it has heard nobody.
 	updateTime, claimEnd, nextVacancyTime, nextPreemptionTime time.Duration
 }
 
-// Update takes this machine's own flags, and the peers by index. It returns the flags to send, and whether to preempt.
-func (s *Succession) Update(now time.Duration, own Flags, peers *[MaxCount]Peer) (_ Flags, shouldPreempt bool) {
+// Update takes this machine's own flags, and the peers by index. It returns the flags to send, and a Cause if it must preempt.
+func (s *Succession) Update(now time.Duration, own Flags, peers *[MaxCount]Peer) (_ Flags, cause Cause) {
 	if s.updateTime == 0 {
 		s.nextVacancyTime = now + startDuration
 	}
@@ -73,6 +85,7 @@ func (s *Succession) Update(now time.Duration, own Flags, peers *[MaxCount]Peer)
 		return peers[index].ReceiveTime > 0 && now-peers[index].ReceiveTime < silenceTimeout
 	}
 	heardCount := 0
+	s.hasKnownChosen, s.hasStartingPeer = s.hasKnownChosen || s.chosenPeer > 0 || own&FlagChosen != 0, false
 	for index, peer := range peers[:s.Count] {
 		if !isHeard(index) {
 			continue
@@ -83,28 +96,30 @@ func (s *Succession) Update(now time.Duration, own Flags, peers *[MaxCount]Peer)
 		if peer.Flags&(FlagChosen|flagHearsChosen) != 0 {
 			s.chosenTime = now
 		}
+		s.hasStartingPeer = s.hasStartingPeer || !s.hasKnownChosen && peer.Flags&FlagReachesServers == 0
 		if index < s.Index && peer.Flags&FlagReachesServers != 0 {
 			delay += rankDelay
 		}
 	}
 	if own&FlagChosen != 0 {
 		s.chosenTime, s.chosenPeer = now, 0
-		return own, false
+		return own, CauseNone
 	}
 	switch vacancy := now - s.chosenTime - delay; {
 	case !reachesServers || vacancy <= 0:
-		return own, false
+		return own, CauseNone
 	case s.chosenPeer > 0 && !isHeard(s.chosenPeer-1) && 1+heardCount >= s.Count-1:
+		cause = CauseSilence
 	case heardCount > 0 && vacancy > vacancyTimeout && now >= s.nextVacancyTime:
-		s.nextVacancyTime = now + vacancyInterval
+		cause, s.nextVacancyTime = CauseVacancy, now+vacancyInterval
 	default:
-		return own, false
+		return own, CauseNone
 	}
 	s.claimEnd, s.nextPreemptionTime = now+claimDuration, min(max(s.nextPreemptionTime, now), now+preemptionInterval)+preemptionInterval
-	return own | FlagChosen, true
+	return own | FlagChosen, cause
 }
 
 // HasChosenPeer reports whether another machine explains why the servers refuse this one's shares.
 func (s *Succession) HasChosenPeer() bool {
-	return s.chosenPeer > 0 && s.updateTime-s.chosenTime < claimDuration
+	return s.hasStartingPeer || s.chosenPeer > 0 && s.updateTime-s.chosenTime < claimDuration
 }
