@@ -5,9 +5,11 @@ import (
 	"context"
 	"flag"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -28,6 +30,7 @@ const (
 var (
 	roundDuration  = flag.Duration("round", 500*time.Millisecond, "duration of a round")
 	executableFlag = flag.String("executable", "", "the meridian program, if it is built already")
+	printsLogs     = flag.Bool("print-logs", false, "print the machines' logs after a success too")
 )
 
 // memberTest has a cluster whose member 0 has three machines. Member 1 is its counterparty.
@@ -52,7 +55,7 @@ func newMemberTest(t testing.TB) *memberTest {
 	t.Cleanup(func() {
 		testutil.RequireSuccess(t, m.Close())
 		for _, machine := range m.Machines {
-			if testutil.CheckNoCrash(t, machine.LogFile); t.Failed() {
+			if testutil.CheckNoCrash(t, machine.LogFile); (t.Failed() || *printsLogs) && machine.GetPID() != 0 {
 				t.Logf("%s:\n%s", machine.Name, testutil.ReadFile(t, machine.LogFile))
 			}
 		}
@@ -114,6 +117,64 @@ func (m *memberTest) waitUntil(description string, condition func(context.Contex
 	if err := m.ListProcesses().WaitUntil(ctx, func() bool { return condition(ctx) }); err != nil {
 		m.Fatalf("wait until %s: %v", description, err)
 	}
+}
+
+// isTransient reports whether err is an answer of a node that is behind or has lost its leader, as it can on a saturated host.
+func isTransient(err error) bool {
+	code := client.GetStatusCode(err)
+	return code == http.StatusServiceUnavailable || code == http.StatusInternalServerError && strings.Contains(err.Error(), "may still take effect")
+}
+
+// callUntilAnswered repeats call, which must be idempotent, while its error isTransient. Any other error ends the test.
+func callUntilAnswered[T any](m *memberTest, description string, call func(context.Context) (T, error)) (result T) {
+	m.Helper()
+	var err error
+	m.waitUntil(description, func(ctx context.Context) bool {
+		if result, err = call(ctx); isTransient(err) {
+			m.Logf("%s: %v", description, err)
+		}
+		return !isTransient(err)
+	})
+	if err != nil {
+		m.Fatalf("%s: %v", description, err)
+	}
+	return result
+}
+
+// readAllRecords returns the records of all pages, which must have no omissions.
+func (m *memberTest) readAllRecords(read func(ctx context.Context, cursor string) (client.RecordPage, error)) (records []client.Record) {
+	m.Helper()
+	for cursor := ""; ; {
+		page := callUntilAnswered(m, "a page is read", func(ctx context.Context) (client.RecordPage, error) { return read(ctx, cursor) })
+		if len(page.Omissions) > 0 {
+			m.Errorf("a list has the omissions %+v", page.Omissions)
+		}
+		if records, cursor = append(records, page.Records...), page.Cursor; len(page.Records) == 0 {
+			return records
+		}
+	}
+}
+
+func (m *memberTest) readInbox(node *devnet.Member) []client.Record {
+	m.Helper()
+	return m.readAllRecords(func(ctx context.Context, cursor string) (client.RecordPage, error) {
+		return node.Client.ReadInbox(ctx, client.InboxQuery{After: cursor})
+	})
+}
+
+func (m *memberTest) readOutbox(node *devnet.Member) []client.Record {
+	m.Helper()
+	return m.readAllRecords(func(ctx context.Context, cursor string) (client.RecordPage, error) {
+		return node.Client.ReadOutbox(ctx, client.RecordQuery{After: cursor})
+	})
+}
+
+// countLogLines returns how often the logs of the first count machines have text.
+func (m *memberTest) countLogLines(count int, text string) (lineCount int) {
+	for _, machine := range m.Machines[:count] {
+		lineCount += strings.Count(testutil.ReadFile(m, machine.LogFile), text)
+	}
+	return lineCount
 }
 
 // waitForRoles returns the leader, once the first count machines have one and the others follow it.

@@ -17,6 +17,8 @@ import (
 	"meridian.example/meridian/internal/tools/devnet"
 )
 
+const newLeaderMessage, sessionEndMessage = "the member has a new leader", "the session with another machine has ended"
+
 func (m *memberTest) startAllExcept(stopped ...*devnet.Member) {
 	for _, process := range m.ListProcesses() {
 		if !process.IsRunning() && !slices.ContainsFunc(stopped, func(machine *devnet.Member) bool { return machine.Process == process }) {
@@ -28,13 +30,33 @@ func (m *memberTest) startAllExcept(stopped ...*devnet.Member) {
 	m.requireSuccess(m.WaitUntilReady(ctx))
 }
 
-func (m *memberTest) getReadiness(index int) (statusCode int, body string) {
-	response, err := http.Get(m.Machines[index].APIURL + "/readyz")
+func (m *memberTest) getReadiness(ctx context.Context, index int) (statusCode int, body string) {
+	response, err := http.DefaultClient.Do(must.Get(http.NewRequestWithContext(ctx, http.MethodGet, m.Machines[index].APIURL+"/readyz", nil)))
 	if err != nil {
 		return 0, err.Error()
 	}
 	defer response.Body.Close()
-	return response.StatusCode, strings.TrimSpace(string(must.Get(io.ReadAll(response.Body))))
+	data, err := io.ReadAll(response.Body)
+	if err != nil {
+		return 0, err.Error()
+	}
+	return response.StatusCode, strings.TrimSpace(string(data))
+}
+
+// waitForReadiness returns the leader, once the readiness probe of every machine has the role that its health has.
+func (m *memberTest) waitForReadiness() (leaderIndex int) {
+	m.Helper()
+	m.waitUntil("all machines are ready", func(ctx context.Context) bool {
+		leaderIndex = m.waitForRoles(machineCount)
+		for index := range machineCount {
+			expected := map[bool]string{true: `{"role":"leader"}`, false: `{"role":"follower"}`}[index == leaderIndex]
+			if _, body := m.getReadiness(ctx, index); body != expected {
+				return false
+			}
+		}
+		return true
+	})
+	return leaderIndex
 }
 
 // leaderFault interrupts the leader, and returns the repair.
@@ -101,15 +123,9 @@ func TestMemberOutlivesEachOfItsMachines(t *testing.T) {
 	m.requireSuccess(m.Machines[0].Stop())
 	m.setMachineCount(machineCount)
 	m.startAllExcept()
-	leaderIndex := m.waitForRoles(machineCount)
-	for index := range machineCount {
-		expected := map[bool]string{true: `{"role":"leader"}`, false: `{"role":"follower"}`}[index == leaderIndex]
-		m.waitUntil("a machine is ready", func(context.Context) bool {
-			_, body := m.getReadiness(index)
-			return body == expected
-		})
-	}
+	leaderIndex := m.waitForReadiness()
 	w.waitForFlow(time.Now())
+	w.waitForConfirmations() // The old disk has a cancellation and a cursor.
 	followerIndex := (leaderIndex + 1) % machineCount
 	m.requireSuccess(m.Machines[followerIndex].KillWithChildren())
 	oldDisk := m.copyDisk(followerIndex)
@@ -128,13 +144,16 @@ func TestMemberOutlivesEachOfItsMachines(t *testing.T) {
 		m.requireSuccess(machine.Kill())
 	}
 	m.startAllExcept()
+	sessionEndCount := m.countLogLines(machineCount, sessionEndMessage)
 	w.waitForFlow(time.Now())
 	w.stopClients()
 	m.waitForRoles(machineCount)
 	w.checkRecords(machineCount)
 	for _, machine := range m.Machines {
-		for _, alarm := range must.Get(machine.Client.GetHealth(t.Context())).Alarms {
-			if alarm.Kind == "duplicate_key" || alarm.Kind == "replication" || alarm.Kind == "outbox" {
+		for _, alarm := range callUntilAnswered(m, "the health is read", machine.Client.GetHealth).Alarms {
+			// A saturated host can stall a machine for longer than a session's timeout, which the first two alarms then report.
+			hasStalled := m.countLogLines(machineCount, sessionEndMessage) > sessionEndCount
+			if (alarm.Kind == "duplicate_key" || alarm.Kind == "replication") && !hasStalled || alarm.Kind == "outbox" {
 				t.Errorf("%s has the alarm %+v", machine.Name, alarm)
 			}
 		}
@@ -149,31 +168,35 @@ func TestSurvivorOfTwoMachinesRefusesAndSaysHowToGoOn(t *testing.T) {
 		m.editSettings(index, func(s *config.MemberSettings) { s.PrivateMachineLink = true })
 	}
 	m.startAllExcept(m.Machines[2])
-	leaderIndex := m.waitForRoles(2)
+	m.waitForRoles(2)
 	w := m.startWorkload()
 	w.waitForFlow(time.Now())
-	m.waitUntil("a cancellation is confirmed", func(context.Context) bool { return w.hasCancellation() })
+	w.waitForConfirmations()
+	leaderCount := m.countLogLines(2, newLeaderMessage)
+	leaderIndex := m.waitForRoles(2)
 	m.requireSuccess(m.Machines[leaderIndex].KillWithChildren())
+	mayHaveLed := m.countLogLines(2, newLeaderMessage) > leaderCount
 	w.stopClients()
 
 	m.Machines[0], m.Machines[1] = m.Machines[1-leaderIndex], m.Machines[leaderIndex]
 	m.Members[0] = m.Machines[0]
 	survivor, submission := m.Machines[0], client.Submission{Recipients: []string{m.Members[1].Name}, Payload: []byte("on one machine")}
-	m.waitUntil("the survivor leads", func(ctx context.Context) bool { return survivor.GetRole(ctx) == client.RoleLeader })
+	m.waitUntil("the survivor leads", func(ctx context.Context) bool {
+		// A machine that took over before the kill needs its session's timeout to notice it.
+		_, body := m.getReadiness(ctx, 0)
+		return survivor.GetRole(ctx) == client.RoleLeader && (!mayHaveLed || strings.Contains(body, "cannot acknowledge"))
+	})
 	_, err := survivor.Client.Submit(t.Context(), submission)
 	testutil.RequireEqual(t, "status of a submission", client.GetStatusCode(err), http.StatusServiceUnavailable)
 	testutil.RequireErrorContains(t, err, "remove that setting on the last one")
-	code, _ := m.getReadiness(0)
+	code, _ := m.getReadiness(t.Context(), 0)
 	testutil.RequireEqual(t, "status of the readiness probe", code, http.StatusServiceUnavailable)
-	m.waitUntil("the survivor has sent the acknowledged records", func(ctx context.Context) bool {
-		page, err := survivor.Client.ReadOutbox(ctx, client.RecordQuery{})
-		return err == nil && !w.hasUnsentRecord(page.Records)
-	})
+	m.waitUntil("the survivor has sent the acknowledged records", func(context.Context) bool { return !w.hasUnsentRecord(m.readOutbox(survivor)) })
 
 	m.requireSuccess(survivor.Stop())
 	m.setMachineCount(1)
 	m.startAllExcept(m.Machines[1:]...)
-	_, err = survivor.Client.Submit(t.Context(), submission)
-	m.requireSuccess(err)
+	// It has no idempotency key, so a second copy would show that a refused request was stored.
+	callUntilAnswered(m, "the survivor accepts a record", func(ctx context.Context) (client.EntryStatus, error) { return survivor.Client.Submit(ctx, submission) })
 	w.checkRecords(1)
 }

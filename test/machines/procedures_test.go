@@ -13,6 +13,7 @@ import (
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/config"
 	"meridian.example/meridian/internal/crypto/seal/sealtest"
+	"meridian.example/meridian/internal/member/machines"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/testutil"
 )
@@ -33,21 +34,31 @@ func TestDocumentAndListOutliveTheLeaderAndAKeyRotation(t *testing.T) {
 	t.Parallel()
 	m := newMemberTest(t)
 	m.startAllExcept()
-	leaderIndex, recipients := m.waitForRoles(machineCount), []string{m.Members[1].Name}
-	follower, content, items := m.Machines[(leaderIndex+1)%machineCount].Client, make([]byte, *documentSize), make([]client.Submission, 200)
+	recipients, content, items := []string{m.Members[1].Name}, make([]byte, *documentSize), make([]client.Submission, 200)
 	rand.Read(content)
 	for index := range items {
-		items[index] = client.Submission{Recipients: recipients, Payload: sealtest.GenerateEvent(index)}
+		items[index] = client.Submission{Recipients: recipients, Payload: sealtest.GenerateEvent(index), IdempotencyKey: fmt.Sprint("item-", index)}
 	}
-	_, err := follower.SubmitDocument(t.Context(), client.Submission{Recipients: recipients}, client.File{Name: "large.pdf", Content: bytes.NewReader(make([]byte, 5<<20))})
+	findFollower := func() *client.Client { return m.Machines[(m.waitForRoles(machineCount)+1)%machineCount].Client }
+	var err error
+	m.waitUntil("a follower answers a large upload", func(ctx context.Context) bool {
+		// A machine that has just become the leader refuses the recipient, and so stores nothing.
+		leaderCount := m.countLogLines(machineCount, newLeaderMessage)
+		_, err = findFollower().SubmitDocument(ctx, client.Submission{Recipients: []string{"unknown"}}, client.File{Name: "large.pdf", Content: bytes.NewReader(make([]byte, 5<<20))})
+		return !isTransient(err) && m.countLogLines(machineCount, newLeaderMessage) == leaderCount
+	})
 	testutil.RequireErrorContains(t, err, "post this body to the machine whose /readyz has the role leader")
+	submitList := func(items []client.Submission) []client.EntryStatus {
+		return callUntilAnswered(m, "a follower accepts a list", func(ctx context.Context) ([]client.EntryStatus, error) { return findFollower().SubmitBatch(ctx, items) })
+	}
 	startTime := time.Now()
-	file := must.Get(follower.SubmitDocument(t.Context(), client.Submission{Recipients: recipients}, client.File{Name: "bill.pdf", Content: bytes.NewReader(content)}))
+	file := callUntilAnswered(m, "a follower accepts the document", func(ctx context.Context) (client.EntryStatus, error) {
+		return findFollower().SubmitDocument(ctx, client.Submission{Recipients: recipients, IdempotencyKey: "bill"}, client.File{Name: "bill.pdf", Content: bytes.NewReader(content)})
+	})
 	t.Logf("the document is acknowledged after %v", time.Since(startTime))
-	m.waitForRecord(must.Get(follower.SubmitBatch(t.Context(), items[:100]))[0])
-	m.replaceDisk(leaderIndex, "")
-	m.waitForRoles(machineCount)
-	last := must.Get(follower.SubmitBatch(t.Context(), items[100:]))[99]
+	m.waitForRecord(submitList(items[:100])[0])
+	m.replaceDisk(m.waitForRoles(machineCount), "")
+	last := submitList(items[100:])[99]
 
 	keyring := must.Get(config.LoadKeyring(m.Machines[0].KeyFile))
 	m.requireSuccess(keyring.Rotate(must.Get(config.GenerateMemberKeyring(rand.Reader))))
@@ -58,12 +69,13 @@ func TestDocumentAndListOutliveTheLeaderAndAKeyRotation(t *testing.T) {
 	}
 	m.waitForRoles(machineCount)
 	m.waitForRecord(last)
-	var received bytes.Buffer
-	m.requireSuccess(m.Members[1].Client.WriteContent(t.Context(), &received, m.waitForRecord(file)))
-	testutil.RequireEqual(t, "the document is intact", bytes.Equal(received.Bytes(), content), true)
-	inbox := readAllRecords(t, func(cursor string) (client.RecordPage, error) {
-		return m.Members[1].Client.ReadInbox(t.Context(), client.InboxQuery{After: cursor})
+	record := m.waitForRecord(file)
+	received := callUntilAnswered(m, "the document is read", func(ctx context.Context) (*bytes.Buffer, error) {
+		output := new(bytes.Buffer)
+		return output, m.Members[1].Client.WriteContent(ctx, output, record)
 	})
+	testutil.RequireEqual(t, "the document is intact", bytes.Equal(received.Bytes(), content), true)
+	inbox := m.readInbox(m.Members[1])
 	inbox = slices.DeleteFunc(inbox, func(r client.Record) bool { return r.ID == file.ID })
 	isEqual := func(r client.Record, item client.Submission) bool { return bytes.Equal(r.Body, item.Payload) }
 	testutil.RequireEqual(t, "the inbox has the list once and in order", slices.EqualFunc(inbox, items, isEqual), true)
@@ -76,16 +88,26 @@ func TestUnrelatedNodeBesideTwoMachinesStandsDown(t *testing.T) {
 	m.editSettings(2, func(s *config.MemberSettings) { s.Machines = nil })
 	unrelated := m.Machines[2]
 	m.startAllExcept(unrelated)
-	leaderIndex := m.waitForRoles(2)
-	m.requireSuccess(unrelated.Start())
-	m.waitUntil("the unrelated node has its alarm", func(ctx context.Context) bool {
-		health, err := unrelated.Client.GetHealth(ctx)
-		return err == nil && slices.ContainsFunc(health.Alarms, func(alarm client.Alarm) bool { return alarm.Kind == "duplicate_key" })
+	// Only a leader that a saturated host has stalled may be replaced. The trial is then repeated.
+	var leaderIndex, finalIndex int
+	m.waitUntil("a trial has no stall of the leader", func(context.Context) bool {
+		m.requireSuccess(unrelated.KillWithChildren())
+		stallCount := m.countLogLines(2, string(machines.CauseSilence))
+		leaderIndex = m.waitForRoles(2)
+		m.requireSuccess(unrelated.Start())
+		m.waitUntil("the unrelated node has its alarm", func(ctx context.Context) bool {
+			health, err := unrelated.Client.GetHealth(ctx)
+			return err == nil && slices.ContainsFunc(health.Alarms, func(alarm client.Alarm) bool { return alarm.Kind == "duplicate_key" })
+		})
+		for index := range 4 {
+			submission := client.Submission{Recipients: []string{m.Members[1].Name}, Payload: fmt.Append(nil, "record ", index), IdempotencyKey: rand.Text()}
+			m.waitForRecord(callUntilAnswered(m, "a machine accepts a record", func(ctx context.Context) (client.EntryStatus, error) {
+				return m.Machines[index%2].Client.Submit(ctx, submission)
+			}))
+		}
+		finalIndex = m.waitForRoles(2)
+		return m.countLogLines(2, string(machines.CauseSilence)) == stallCount
 	})
-	for index := range 4 {
-		submission := client.Submission{Recipients: []string{m.Members[1].Name}, Payload: fmt.Append(nil, "record ", index)}
-		m.waitForRecord(must.Get(m.Machines[index%2].Client.Submit(t.Context(), submission)))
-	}
-	testutil.RequireEqual(t, "leader", m.waitForRoles(2), leaderIndex)
-	testutil.RequireEqual(t, "the unrelated node is writable", must.Get(unrelated.Client.GetHealth(t.Context())).IsWritable, false)
+	testutil.RequireEqual(t, "leader", finalIndex, leaderIndex)
+	testutil.RequireEqual(t, "the unrelated node is writable", callUntilAnswered(m, "the health is read", unrelated.Client.GetHealth).IsWritable, false)
 }

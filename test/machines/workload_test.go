@@ -1,27 +1,25 @@
 package machines
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"slices"
 	"sync"
-	"testing"
 	"time"
 
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/crypto/seal/sealtest"
-	"meridian.example/meridian/internal/must"
-	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/ledger"
 )
 
 const (
 	subscriptionName = "erp"
 	postInterval     = 140 * time.Millisecond
-	// requestTimeout is that of a client whose machine may be frozen.
-	requestTimeout = 2 * time.Second
+	// minRequestTimeout is that of a client whose machine may be frozen.
+	minRequestTimeout = 2 * time.Second
 )
 
 // acknowledgement is a submission to which some machine has answered 202.
@@ -46,15 +44,35 @@ type workload struct {
 	acknowledged []acknowledgement
 	// receiveTimes tells when member 1 had a record.
 	receiveTimes map[ledger.Hash]time.Time
-	// consumedIDs are the records of the subscription that a machine has confirmed as acknowledged.
-	consumedIDs map[ledger.Hash]bool
+	// refusedBodies are those of the submissions whose only answer was 503.
+	refusedBodies []string
+	// replyIDs are the records to member 0 that member 1 has acknowledged.
+	replyIDs []ledger.Hash
+	// isConsumed has each record that the subscription has returned, and tells whether a machine has confirmed its acknowledgement.
+	isConsumed map[ledger.Hash]bool
+	// timeoutCounts has the number of timeouts of each operation since its latest success.
+	timeoutCounts map[string]int
+	answers       []answer
+}
+
+// answer is the result of one request to a machine.
+type answer struct {
+	Operation    string        `json:"operation"`
+	MachineIndex int           `json:"machine_index"`
+	StartTime    time.Time     `json:"start_time"`
+	Duration     time.Duration `json:"duration_ns"`
+	// Subject is the start of a body, an ID or a cursor.
+	Subject string `json:"subject,omitempty"`
+	Error   string `json:"error,omitempty"`
 }
 
 func (m *memberTest) startWorkload() *workload {
 	ctx, stop := context.WithCancel(m.Context())
-	w := &workload{memberTest: m, stop: stop, receiveTimes: map[ledger.Hash]time.Time{}, consumedIDs: map[ledger.Hash]bool{}}
+	w := &workload{memberTest: m, stop: stop, receiveTimes: map[ledger.Hash]time.Time{}, isConsumed: map[ledger.Hash]bool{}, timeoutCounts: map[string]int{}}
 	m.Cleanup(w.stopClients)
-	must.Get(m.Machines[0].Client.Subscribe(ctx, subscriptionName, client.SubscriptionSettings{}))
+	callUntilAnswered(m, "the subscription exists", func(ctx context.Context) (client.Subscription, error) {
+		return m.Machines[0].Client.Subscribe(ctx, subscriptionName, client.SubscriptionSettings{})
+	})
 	for _, step := range []func(context.Context, int){w.postInOrder, w.postOnce, w.consumeRecords} {
 		w.loops.Go(func() {
 			for index := 0; ctx.Err() == nil; index++ {
@@ -64,13 +82,14 @@ func (m *memberTest) startWorkload() *workload {
 		})
 	}
 	w.loops.Go(func() {
-		for record, err := range m.Members[1].Client.FollowInbox(ctx, client.InboxQuery{}) {
-			if err != nil {
-				continue
+		for ; ctx.Err() == nil; time.Sleep(postInterval) { // The iterator ends if its first request has no answer.
+			for record, err := range m.Members[1].Client.FollowInbox(ctx, client.InboxQuery{}) {
+				w.mutex.Lock()
+				if err == nil && w.receiveTimes[record.ID].IsZero() {
+					w.receiveTimes[record.ID] = time.Now()
+				}
+				w.mutex.Unlock()
 			}
-			w.mutex.Lock()
-			w.receiveTimes[record.ID] = time.Now()
-			w.mutex.Unlock()
 		}
 	})
 	return w
@@ -81,15 +100,28 @@ func (w *workload) stopClients() {
 	w.loops.Wait()
 }
 
-func callAnyMachine[T any](ctx context.Context, w *workload, call func(context.Context, *client.Client) (T, error)) (T, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+// callAnyMachine doubles the timeout of an operation after three timeouts without a success, since on a saturated host no machine may meet it.
+func callAnyMachine[T any](ctx context.Context, w *workload, operation, subject string, call func(context.Context, *client.Client) (T, error)) (T, error) {
+	w.mutex.Lock()
+	ctx, cancel := context.WithTimeout(ctx, minRequestTimeout<<min(w.timeoutCounts[operation]/3, 3))
+	w.mutex.Unlock()
 	defer cancel()
-	return call(ctx, w.Machines[rand.IntN(machineCount)].Client)
+	recorded := answer{Operation: operation, MachineIndex: rand.IntN(machineCount), StartTime: time.Now(), Subject: fmt.Sprintf("%.64s", subject)}
+	result, err := call(ctx, w.Machines[recorded.MachineIndex].Client)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if recorded.Duration = time.Since(recorded.StartTime); err == nil {
+		w.timeoutCounts[operation] = 0
+	} else if recorded.Error = err.Error(); ctx.Err() != nil {
+		w.timeoutCounts[operation]++
+	}
+	w.answers = append(w.answers, recorded)
+	return result, err
 }
 
 func (w *workload) post(ctx context.Context, submission client.Submission, shouldCancel bool) error {
 	posted := acknowledgement{body: string(submission.Payload), postTime: time.Now(), isPublic: submission.IsPublic, isOrdered: submission.IdempotencyKey != "", mayBeCancelled: shouldCancel}
-	status, err := callAnyMachine(ctx, w, func(ctx context.Context, c *client.Client) (client.EntryStatus, error) {
+	status, err := callAnyMachine(ctx, w, "submit", cmp.Or(submission.IdempotencyKey, posted.body), func(ctx context.Context, c *client.Client) (client.EntryStatus, error) {
 		return c.Submit(ctx, submission)
 	})
 	if code := client.GetStatusCode(err); code != 0 && code < http.StatusInternalServerError {
@@ -99,12 +131,14 @@ func (w *workload) post(ctx context.Context, submission client.Submission, shoul
 		return err
 	}
 	if shouldCancel {
-		_, err = callAnyMachine(ctx, w, func(ctx context.Context, c *client.Client) (client.EntryStatus, error) {
+		_, err = callAnyMachine(ctx, w, "cancel", status.ID.String(), func(ctx context.Context, c *client.Client) (client.EntryStatus, error) {
 			return c.CancelEntry(ctx, status.ID)
 		})
 		posted.isCancelled = err == nil
 	} else {
-		_, err = callAnyMachine(ctx, w, func(ctx context.Context, c *client.Client) (client.Record, error) { return c.GetRecord(ctx, status.ID) })
+		_, err = callAnyMachine(ctx, w, "get", status.ID.String(), func(ctx context.Context, c *client.Client) (client.Record, error) {
+			return c.GetRecord(ctx, status.ID)
+		})
 	}
 	if client.GetStatusCode(err) == http.StatusNotFound {
 		w.Errorf("a machine does not know an acknowledged submission: %v", err)
@@ -129,31 +163,64 @@ func (w *workload) postOnce(ctx context.Context, index int) {
 	if !submission.IsPublic {
 		submission.Recipients = []string{w.Members[1].Name}
 	}
-	if index%4 == 0 {
-		_ = w.post(ctx, submission, false)
+	if index%4 == 0 && client.GetStatusCode(w.post(ctx, submission, false)) == http.StatusServiceUnavailable {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		w.refusedBodies = append(w.refusedBodies, string(submission.Payload))
 	}
 }
 
 // consumeRecords makes member 1 send a record, and acknowledges a page of the subscription.
 func (w *workload) consumeRecords(ctx context.Context, index int) {
 	if index%4 == 0 {
-		_, _ = w.Members[1].Client.Submit(ctx, client.Submission{Recipients: []string{w.Members[0].Name}, Payload: fmt.Append(nil, "reply ", index)})
+		status, err := w.Members[1].Client.Submit(ctx, client.Submission{Recipients: []string{w.Members[0].Name}, Payload: fmt.Append(nil, "reply ", index)})
+		if err == nil {
+			w.replyIDs = append(w.replyIDs, status.ID)
+		}
 	}
-	page, err := callAnyMachine(ctx, w, func(ctx context.Context, c *client.Client) (client.RecordPage, error) {
+	page, err := callAnyMachine(ctx, w, "read", "", func(ctx context.Context, c *client.Client) (client.RecordPage, error) {
 		return c.ReadSubscription(ctx, subscriptionName, 0, 0)
 	})
-	if client.GetStatusCode(err) == http.StatusNotFound || slices.ContainsFunc(page.Records, func(r client.Record) bool { return w.consumedIDs[r.ID] }) {
+	if client.GetStatusCode(err) == http.StatusNotFound || slices.ContainsFunc(page.Records, func(r client.Record) bool { return w.isConsumed[r.ID] }) {
 		w.Errorf("a machine has lost the subscription or its cursor: %v", err)
 	}
 	if len(page.Records) == 0 {
 		return
 	}
-	_, err = callAnyMachine(ctx, w, func(ctx context.Context, c *client.Client) (client.Subscription, error) {
+	_, err = callAnyMachine(ctx, w, "acknowledge", page.Cursor, func(ctx context.Context, c *client.Client) (client.Subscription, error) {
 		return c.Acknowledge(ctx, subscriptionName, page.Cursor)
 	})
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
 	for _, record := range page.Records {
-		w.consumedIDs[record.ID] = err == nil
+		w.isConsumed[record.ID] = err == nil
 	}
+}
+
+// countConfirmations returns the numbers of cancellations and of consumed records that a machine has confirmed.
+func (w *workload) countConfirmations() (cancelledCount, consumedCount int) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for _, a := range w.acknowledged {
+		if a.isCancelled {
+			cancelledCount++
+		}
+	}
+	for _, isConsumed := range w.isConsumed {
+		if isConsumed {
+			consumedCount++
+		}
+	}
+	return cancelledCount, consumedCount
+}
+
+// waitForConfirmations returns once the workload has done what checkRecords requires.
+func (w *workload) waitForConfirmations() {
+	w.Helper()
+	w.waitUntil("a cancellation and a cursor are confirmed", func(context.Context) bool {
+		cancelledCount, consumedCount := w.countConfirmations()
+		return cancelledCount > 0 && consumedCount > 0
+	})
 }
 
 // waitForFlow returns once member 1 has a record that was posted after startTime.
@@ -166,79 +233,6 @@ func (w *workload) waitForFlow(startTime time.Time) {
 			return a.postTime.After(startTime) && !w.receiveTimes[a.id].IsZero()
 		})
 	})
-}
-
-func readAllRecords(t testing.TB, read func(cursor string) (client.RecordPage, error)) (records []client.Record) {
-	t.Helper()
-	for cursor := ""; ; {
-		page, err := read(cursor)
-		testutil.RequireSuccess(t, err)
-		if len(page.Omissions) > 0 {
-			t.Errorf("a list has the omissions %+v", page.Omissions)
-		}
-		if records, cursor = append(records, page.Records...), page.Cursor; len(page.Records) == 0 {
-			return records
-		}
-	}
-}
-
-// checkRecords compares what the first count machines and member 1 have with what was acknowledged.
-func (w *workload) checkRecords(count int) {
-	w.Helper()
-	ctx := w.Context()
-	var outboxes [][]client.Record
-	for _, machine := range w.Machines[:count] {
-		w.waitUntil("the queue is empty", func(ctx context.Context) bool {
-			status, err := machine.Client.GetStatus(ctx)
-			return err == nil && status.QueuedCount == 0
-		})
-		outboxes = append(outboxes, readAllRecords(w, func(cursor string) (client.RecordPage, error) {
-			return machine.Client.ReadOutbox(ctx, client.RecordQuery{After: cursor})
-		}))
-		isEqual := func(a, b client.Record) bool {
-			return a.ID == b.ID && a.State == b.State && a.Height == b.Height && slices.Equal(a.Recipients, b.Recipients) && slices.Equal(a.Body, b.Body)
-		}
-		testutil.RequireEqual(w, machine.Name+" has the outbox of the first machine", slices.EqualFunc(outboxes[0], outboxes[len(outboxes)-1], isEqual), true)
-	}
-	inbox := readAllRecords(w, func(cursor string) (client.RecordPage, error) {
-		return w.Members[1].Client.ReadInbox(ctx, client.InboxQuery{After: cursor})
-	})
-	positions := map[string][]int{}
-	for position, record := range inbox {
-		positions[string(record.Body)] = append(positions[string(record.Body)], position)
-		testutil.RequireEqual(w, "FollowsGap", record.FollowsGap, false)
-	}
-	for height := range must.Get(w.Members[1].GetHeight(ctx)) {
-		for _, entry := range must.Get(w.Members[1].Client.GetBlock(ctx, height+1)).Entries {
-			positions[string(entry.Payload)] = append(positions[string(entry.Payload)], -1)
-		}
-	}
-	for body, copies := range positions {
-		testutil.RequireEqual(w, fmt.Sprintf("copies of %.50q", body), len(copies), 1)
-	}
-	lastPosition, cancelledCount := -1, 0
-	for _, a := range w.acknowledged {
-		index := slices.IndexFunc(outboxes[0], func(r client.Record) bool { return r.ID == a.id })
-		testutil.RequireEqual(w, fmt.Sprintf("the outbox has %.50q", a.body), index >= 0, true)
-		switch state := outboxes[0][index].State; {
-		case state == client.StateCancelled && a.mayBeCancelled && len(positions[a.body]) == 0:
-			cancelledCount++
-		case state != client.StateSaved || a.isCancelled || len(positions[a.body]) == 0:
-			w.Errorf("%+v is %s, and has the positions %v", a, state, positions[a.body])
-		case a.isOrdered && positions[a.body][0] < lastPosition:
-			w.Errorf("%+v precedes an earlier record", a)
-		case a.isOrdered:
-			lastPosition = positions[a.body][0]
-		}
-	}
-	w.Logf("%d acknowledged submissions, %d of them cancelled; %d records of the subscription", len(w.acknowledged), cancelledCount, len(w.consumedIDs))
-	testutil.RequireEqual(w, "the workload has cancelled and consumed records", cancelledCount > 0 && len(w.consumedIDs) > 0, true)
-}
-
-func (w *workload) hasCancellation() bool {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	return slices.ContainsFunc(w.acknowledged, func(a acknowledgement) bool { return a.isCancelled })
 }
 
 // hasUnsentRecord reports whether a record that was never cancelled is not saved.
