@@ -62,60 +62,15 @@ type Machines struct {
 	leaderStartTimes []time.Duration
 }
 
-// delta is a change of everything that the machines share.
-type delta struct {
-	Outbox        *outbox.Delta `cbor:"1,keyasint,omitempty"`
-	Subscriptions []byte        `cbor:"2,keyasint,omitempty"`
-}
-
-type summary struct {
-	_                    struct{} `cbor:",toarray"`
-	Outbox               outbox.Summary
-	SubscriptionsVersion uint64
-}
-
-// sharedState implements replication.State.
-type sharedState struct {
-	getWriter     func() *writer.Writer
-	subscriptions *subscription.Store
-}
-
-func (s sharedState) Summarize() ([]byte, error) {
-	box, err := s.getWriter().Summarize()
-	version, versionErr := s.subscriptions.GetVersion()
-	return codec.Marshal(summary{Outbox: box, SubscriptionsVersion: version}), errors.Join(err, versionErr)
-}
-
-func (s sharedState) Export(encoded []byte) (_ []byte, isComplete bool, err error) {
-	var known summary
-	var exported delta
-	if err = codec.Unmarshal(encoded, &known); err == nil {
-		exported.Outbox, isComplete, err = s.getWriter().Export(&known.Outbox)
-	}
-	if isComplete && err == nil {
-		exported.Subscriptions, err = s.subscriptions.Export(known.SubscriptionsVersion)
-	}
-	return codec.Marshal(exported), isComplete, err
-}
-
-func (s sharedState) Merge(encoded []byte) error {
-	var merged delta
-	err := codec.Unmarshal(encoded, &merged)
-	if err == nil && merged.Outbox != nil {
-		err = s.getWriter().Merge(merged.Outbox)
-	}
-	if err == nil && merged.Subscriptions != nil {
-		err = s.subscriptions.Merge(merged.Subscriptions)
-	}
-	return err
-}
-
 func newMachines(m *Member) *Machines {
 	s := &Machines{member: m, options: m.options.Machines}
 	s.leaderTime.Store(int64(m.options.Host.Now()))
 	s.healthyTime.Store(int64(m.options.Host.Now()))
-	m.subscriptions.Replicate = func(file []byte, commit func() error) error {
-		return s.commitDelta(s.epoch.Load(), delta{Subscriptions: file}, commit)
+	m.subscriptions.BeginChange = func() subscription.Replicator {
+		epoch := s.epoch.Load()
+		return func(file []byte, commit func() error) error {
+			return s.commitDelta(epoch, delta{Subscriptions: file}, commit)
+		}
 	}
 	return s
 }
@@ -323,8 +278,8 @@ func (s *Machines) CheckReady() error {
 	switch missing := s.describeMissingMachines(status); {
 	case status.HasSecondCopy:
 		return nil
-	case status.Err != nil && strings.Contains(status.Err.Error(), outbox.ErrDiverged.Error()):
-		return fmt.Errorf("%w; stop the machine whose submissions are not needed, and move its outbox, sent and subscriptions-v1 away", status.Err)
+	case status.Err != nil && isDiverged(status.Err):
+		return fmt.Errorf("%w; stop the machine whose changes are not needed, and move its outbox, sent and subscriptions-v1 away", status.Err)
 	case status.Err != nil:
 		return fmt.Errorf("this machine cannot replicate: %w", status.Err)
 	case missing != "":

@@ -163,6 +163,19 @@ func (o *Outbox) Summarize() (Summary, error) {
 	return summary, nil
 }
 
+// CheckIncludes fails if summary ends after the outbox, unless it ends with a submission of pending, which may be nil.
+// Export compares an earlier end.
+func (o *Outbox) CheckIncludes(summary *Summary, pending *Delta) error {
+	lastSequence := o.GetLastSequence()
+	isLast := func(r *Request) bool {
+		return r != nil && r.Kind.IsSubmission() && r.Sequence == summary.LastSequence && r.computeIdentity() == summary.LastIdentity
+	}
+	if summary.LastSequence > lastSequence && (pending == nil || !slices.ContainsFunc(pending.Requests, isLast)) {
+		return fmt.Errorf("%w: the follower has %d submissions, and the leader %d", ErrDiverged, summary.LastSequence, lastSequence)
+	}
+	return nil
+}
+
 // Export returns a part of what the outbox of summary lacks. isComplete means that it is the last part.
 func (o *Outbox) Export(summary *Summary) (delta *Delta, isComplete bool, _ error) {
 	lastSequence, finder, size := o.GetLastSequence(), o.newSequenceFinder(), 0

@@ -208,7 +208,13 @@ func (r *Replica) handleFetch(from int, request *fetch) {
 		return
 	}
 	answer, err := &part{Number: request.Number}, error(nil)
-	if answer.Delta, answer.IsComplete, err = r.options.State.Export(request.Summary); err != nil {
+	if isLeading { // A follower that has run by itself would confirm proposals that it cannot apply.
+		err = r.options.State.CheckIncludes(request.Summary, r.stored.Slot.Delta)
+	}
+	if err == nil {
+		answer.Delta, answer.IsComplete, err = r.options.State.Export(request.Summary)
+	}
+	if err != nil {
 		answer.IsComplete, answer.Failure = false, err.Error()
 	}
 	p := &r.peers[from]

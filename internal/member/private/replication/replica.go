@@ -45,6 +45,8 @@ type State interface {
 	Summarize() ([]byte, error)
 	// Export returns a part of what a State with summary lacks. isComplete means that it is the last part.
 	Export(summary []byte) (delta []byte, isComplete bool, err error)
+	// CheckIncludes fails unless a State with summary has nothing beyond this one and pendingDelta, which may be empty.
+	CheckIncludes(summary, pendingDelta []byte) error
 	// Merge durably applies a result of Export, or an argument of Propose.
 	Merge(delta []byte) error
 }

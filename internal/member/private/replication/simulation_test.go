@@ -44,6 +44,21 @@ func (s *listState) Export(summary []byte) ([]byte, bool, error) {
 	return codec.Marshal(listDelta{first, s.values[first:end]}), end == len(s.values), nil
 }
 
+// CheckIncludes must refuse only a machine that has run by itself.
+func (s *listState) CheckIncludes(summary, pendingDelta []byte) error {
+	var count int
+	var pending listDelta
+	if must.Succeed(codec.Unmarshal(summary, &count)); len(pendingDelta) > 0 {
+		must.Succeed(codec.Unmarshal(pendingDelta, &pending))
+	}
+	if count <= max(len(s.values), pending.First+len(pending.Values)) {
+		return nil
+	} else if !s.world.hasDivergedMachine {
+		s.world.fail("a follower has %d values, and the leader %d and %v", count, len(s.values), pending)
+	}
+	return errors.New("diverged")
+}
+
 func (s *listState) Merge(encoded []byte) error {
 	var delta listDelta
 	must.Succeed(codec.Unmarshal(encoded, &delta))
@@ -108,6 +123,8 @@ type world struct {
 	// recovering is the machine whose disk was replaced, until it is up to date. No other fault occurs meanwhile.
 	recovering *machine
 	failure    string
+	// hasDivergedMachine means that a machine has values of its own.
+	hasDivergedMachine bool
 }
 
 func (w *world) fail(format string, arguments ...any) {
@@ -400,4 +417,26 @@ func TestRetiredReplicaKeepsItsSlot(t *testing.T) {
 	testutil.RequireSuccess(t, Retire(follower.disk, follower.state.Merge))
 	testutil.RequireEqual(t, "values", len(follower.state.values), len(w.acknowledged))
 	testutil.RequireEqual(t, "the file remains", slices.Contains(must.Get(follower.disk.List()), FileName), false)
+}
+
+// The new leader is not yet established when the other machine fetches its state.
+func TestMachineThatRanByItselfIsNoSecondCopy(t *testing.T) {
+	w := newRunningWorld(t, 3)
+	w.runSteps(time.Second, false)
+	for _, m := range w.machines {
+		w.stopMachine(m, false)
+	}
+	rejoined := w.machines[2]
+	testutil.RequireSuccess(t, Retire(rejoined.disk, rejoined.state.Merge))
+	testutil.RequireSuccess(t, rejoined.state.Merge(codec.Marshal(listDelta{len(rejoined.state.values), make([]uint64, 1000)})))
+	w.hasDivergedMachine = true
+	w.healFaults()
+	count := len(w.acknowledged)
+	for range 1000 {
+		w.runSteps(stepDuration, true)
+		testutil.RequireEqual(t, "the rejoined machine follows", rejoined.replica.isSynchronized, false)
+	}
+	testutil.RequireErrorContains(t, rejoined.replica.GetStatus().Err, "diverged")
+	testutil.RequireEqual(t, "the others acknowledge values", len(w.acknowledged) > count, true)
+	testutil.RequireEqual(t, "violation", w.failure, "")
 }

@@ -30,28 +30,32 @@ var (
 var ErrUnavailable = errors.New("subscriptions are unavailable")
 
 var (
-	// The file is one frame with a JSON object that maps names to subscriptions.
+	// The file is one frame with a snapshot in JSON.
 	fileFormat  = framing.Format{Kind: 'U', Version: 1, MaxPayloadSize: 1 << 20}
 	namePattern = regexp.MustCompile(fmt.Sprintf(`^[A-Za-z0-9][A-Za-z0-9._-]{0,%d}$`, client.MaxSubscriptionNameSize-1))
 )
 
 type table = map[string]client.Subscription
 
+// Replicator calls commit once a second machine has file. It fails if this machine has not been the leader since its creation.
+type Replicator func(file []byte, commit func() error) error
+
 // Store holds the subscriptions in one file. Every change is durable when its method returns.
 // It is safe for concurrent use.
 type Store struct {
-	// Replicate, if not nil, calls commit once a second machine has file. It is set before the first use.
-	Replicate func(file []byte, commit func() error) error
+	// BeginChange, if not nil, precedes the read on which a change rests. It is set before the first use.
+	BeginChange func() Replicator
 
 	directory vfs.FS
 	// changed is signalled when a webhook may have been added, replaced or removed.
 	changed chan struct{}
 
-	// editMutex serializes updateTable, which waits for Replicate without mutex.
+	// editMutex serializes updateTable, which waits for a Replicator without mutex.
 	editMutex, mutex sync.Mutex
 	// stored is nil until the file is read, and after a write with an unknown outcome.
-	stored  table
-	version uint64
+	stored *snapshot
+	// ownBranchID is that of this process's latest change, or 0 if that has failed. editMutex guards it.
+	ownBranchID uint64
 }
 
 // NewStore returns the store of a data directory. It reads the file at the first use.
@@ -59,14 +63,14 @@ func NewStore(directory vfs.FS) *Store {
 	return &Store{directory: directory, changed: make(chan struct{}, 1)}
 }
 
-func (s *Store) loadTable() error {
+func (s *Store) loadFile() error {
 	if s.stored != nil {
 		return nil
 	}
-	version, loaded := uint64(0), table{}
+	loaded := &snapshot{Subscriptions: table{}}
 	data, err := vfs.ReadFile(s.directory, datadir.SubscriptionsName)
 	if err == nil {
-		version, loaded, err = decodeFile(data)
+		loaded, err = decodeFile(data)
 	}
 	if err == nil {
 		err = s.directory.Sync() // A process that ended before its sync may have renamed the file.
@@ -74,29 +78,37 @@ func (s *Store) loadTable() error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%w: file %q: %w; restore it, or delete it and subscribe again", ErrUnavailable, datadir.SubscriptionsName, err)
 	}
-	s.stored, s.version = loaded, version
+	s.stored = loaded
 	return nil
+}
+
+func (s *Store) getSnapshot() (*snapshot, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	err := s.loadFile()
+	return s.stored, err
 }
 
 // List returns all subscriptions, sorted by name.
 func (s *Store) List() ([]client.Subscription, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	err, list := s.loadTable(), []client.Subscription{}
-	for _, name := range slices.Sorted(maps.Keys(s.stored)) {
-		list = append(list, s.stored[name])
+	stored, err := s.getSnapshot()
+	if err != nil {
+		return nil, err
 	}
-	return list, err
+	list := []client.Subscription{}
+	for _, name := range slices.Sorted(maps.Keys(stored.Subscriptions)) {
+		list = append(list, stored.Subscriptions[name])
+	}
+	return list, nil
 }
 
 // Get returns one subscription.
 func (s *Store) Get(name string) (client.Subscription, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if err := s.loadTable(); err != nil {
+	stored, err := s.getSnapshot()
+	if err != nil {
 		return client.Subscription{}, err
 	}
-	return findSubscription(s.stored, name)
+	return findSubscription(stored.Subscriptions, name)
 }
 
 func findSubscription(subscriptions table, name string) (client.Subscription, error) {
@@ -111,32 +123,32 @@ func findSubscription(subscriptions table, name string) (client.Subscription, er
 func (s *Store) updateTable(edit func(table) (client.Subscription, error)) (client.Subscription, error) {
 	s.editMutex.Lock()
 	defer s.editMutex.Unlock()
-	s.mutex.Lock()
-	err := s.loadTable()
-	stored, version := s.stored, s.version+1
-	s.mutex.Unlock()
+	replicate := func(_ []byte, commit func() error) error { return commit() }
+	if s.BeginChange != nil {
+		replicate = s.BeginChange()
+	}
+	stored, err := s.getSnapshot()
 	if err != nil {
 		return client.Subscription{}, err
 	}
-	edited := maps.Clone(stored)
+	edited := maps.Clone(stored.Subscriptions)
 	result, err := edit(edited)
-	file := encodeFile(version, edited)
-	if err != nil || slices.Equal(file, encodeFile(version, stored)) {
+	if err != nil || slices.Equal(must.Get(json.Marshal(edited)), must.Get(json.Marshal(stored.Subscriptions))) {
 		return result, err
 	}
-	if s.Replicate != nil {
-		return result, s.Replicate(file, func() error { return s.Merge(file) })
+	next := stored.deriveSnapshot(edited, s.ownBranchID)
+	file := next.encodeFile()
+	err = replicate(file, func() error { return s.Merge(file) })
+	// Another machine may keep a failed change, so no other one gets its revision.
+	if s.ownBranchID = 0; err == nil {
+		s.ownBranchID = next.getRevision().BranchID
 	}
-	return result, s.Merge(file)
+	return result, err
 }
 
-func encodeFile(version uint64, subscriptions table) []byte {
-	return fileFormat.Append(nil, version, must.Get(json.Marshal(subscriptions)))
-}
-
-// replaceTable stores file, which encodes version and next. The caller holds the mutex.
-func (s *Store) replaceTable(version uint64, next table, file []byte) error {
-	if !maps.Equal(listWebhooks(s.stored), listWebhooks(next)) {
+// replaceFile stores file, which encodes next. The caller holds the mutex.
+func (s *Store) replaceFile(next *snapshot, file []byte) error {
+	if !maps.Equal(listWebhooks(s.stored.Subscriptions), listWebhooks(next.Subscriptions)) {
 		select {
 		case s.changed <- struct{}{}:
 		default:
@@ -146,7 +158,7 @@ func (s *Store) replaceTable(version uint64, next table, file []byte) error {
 	if err := vfs.ReplaceFile(s.directory, datadir.SubscriptionsName, file); err != nil {
 		return fmt.Errorf("store the subscriptions: %w", err)
 	}
-	s.stored, s.version = next, version
+	s.stored = next
 	return nil
 }
 

@@ -5,7 +5,6 @@ package writer
 // member's entries in each block once the leader has told it that it has their requests.
 
 import (
-	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -166,11 +165,13 @@ func (c *coverageMap) adoptTerm(mark *Watermark) {
 // Summarize is as in outbox.Outbox.
 func (w *Writer) Summarize() (outbox.Summary, error) { return w.outbox.Summarize() }
 
-// Export is as in outbox.Outbox. A leader refuses a machine with submissions that it lacks.
+// CheckIncludes is as in outbox.Outbox.
+func (w *Writer) CheckIncludes(summary *outbox.Summary, pending *outbox.Delta) error {
+	return w.outbox.CheckIncludes(summary, pending)
+}
+
+// Export is as in outbox.Outbox.
 func (w *Writer) Export(summary *outbox.Summary) (_ *outbox.Delta, isComplete bool, _ error) {
-	if lastSequence := w.outbox.GetLastSequence(); !w.isFollower() && summary.LastSequence > lastSequence {
-		return nil, false, fmt.Errorf("%w: the follower has %d submissions, and the leader %d", outbox.ErrDiverged, summary.LastSequence, lastSequence)
-	}
 	return w.outbox.Export(summary)
 }
 
