@@ -58,7 +58,9 @@ func (s *memberSetup) startAPI(m *Member, listener net.Listener) {
 	options, secrets := &s.options, s.secrets
 	apiOptions := s.buildAPIOptions(m)
 	apiOptions.Directory, apiOptions.AllowRemoteWebhooks = m.GetDirectory(), s.settings.AllowRemoteWebhooks
-	apiOptions.Subscriptions, apiOptions.Machines = m.Subscriptions(), m.Machines()
+	if apiOptions.Subscriptions = m.Subscriptions(); m.Machines() != nil {
+		apiOptions.Machines = m.Machines()
+	}
 	service := api.New(apiOptions)
 	options.Logger.Info("member started", "api_address", listener.Addr().String(), "ledger_id", options.Genesis.LedgerID(),
 		"trusted_height", options.Genesis.GetTrustedHeight(), "version", version.Get())

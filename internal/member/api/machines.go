@@ -10,6 +10,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -27,6 +28,17 @@ const leaderTimeout = 12 * time.Second
 
 // maxForwardedSize crosses a link with a fixed rate twice within a client's timeout of a minute.
 const maxForwardedSize = 4 << 20
+
+// Machines is implemented by member.Machines, which describes the methods.
+type Machines interface {
+	GetRole() (client.Role, <-chan struct{})
+	GetLeaderlessDuration() time.Duration
+	CheckReady() error
+	IsLinkPrivate() bool
+	SetCallHandler(handle func(ctx context.Context, request []byte) (reply []byte))
+	CallLeader(ctx context.Context, request []byte) (reply []byte, _ error)
+	WaitForBarrier(ctx context.Context) error
+}
 
 // forwardedRequest carries the rights of the client's token, since each machine has its own tokens.
 type forwardedRequest struct {
@@ -81,35 +93,53 @@ func (s *Service) routeToLeader(route route, r *request) (isServed bool, err err
 	if _, isForwarded := r.Context().Value(forwardedKey{}).(Permission); isForwarded || !route.needsLeader() {
 		return false, s.waitForBarrier(route, r)
 	}
-	var forwarded *forwardedRequest
+	role, err := s.waitForRole(r)
+	if err != nil {
+		return false, err
+	} else if role == client.RoleLeader {
+		return false, s.waitForBarrier(route, r)
+	}
+	forwarded, err := s.newForwardedRequest(route, r)
+	if err != nil {
+		return false, err
+	}
+	response, isCallLost, err := s.forwardRequest(route, r, forwarded)
+	statusCode := response.StatusCode
+	if err != nil {
+		statusCode = convertError(err).StatusCode
+	}
+	if isCallLost && route.method != http.MethodGet && route.class != classBatchStatus && slices.Contains(stateDependentRefusals, statusCode) {
+		return false, newError(http.StatusInternalServerError, "%v, which may still take effect; its repetition got status %d", replication.ErrCallLost, statusCode)
+	} else if err != nil {
+		return false, err
+	}
+	maps.Copy(r.GetResponseHeader(), response.Fields)
+	return true, r.WriteResponse(response.StatusCode, response.Fields.Get("Content-Type"), response.Body)
+}
+
+// stateDependentRefusals deny that a request took effect, which the refusal of its repetition does not show.
+var stateDependentRefusals = []int{http.StatusNotFound, http.StatusTooManyRequests, http.StatusServiceUnavailable}
+
+// forwardRequest repeats forwarded until a leader answers. isCallLost means that an earlier one may have served it.
+func (s *Service) forwardRequest(route route, r *request, forwarded *forwardedRequest) (_ forwardedResponse, isCallLost bool, _ error) {
 	for deadline := time.Now().Add(leaderTimeout); ; {
+		var response forwardedResponse
 		role, err := s.waitForRole(r)
 		if err != nil {
-			return false, err
-		} else if role == client.RoleLeader && forwarded == nil {
-			return false, s.waitForBarrier(route, r)
+			return response, isCallLost, err
 		}
-		if forwarded == nil {
-			if forwarded, err = s.newForwardedRequest(route, r); err != nil {
-				return false, err
-			}
-		}
-		var response forwardedResponse
 		r.Suspend(func() { response, err = s.callLeader(r.Context(), role, forwarded) })
-		switch isRepeatable := err == nil || errors.Is(err, replication.ErrNotLeader) || forwarded.isRepeatable(route); {
+		switch isUnsent := err == nil || errors.Is(err, replication.ErrNotLeader); {
 		case err == nil && response.StatusCode != 0:
-			for name, values := range response.Fields {
-				r.GetResponseHeader()[name] = values
-			}
-			return true, r.WriteResponse(response.StatusCode, response.Fields.Get("Content-Type"), response.Body)
+			return response, isCallLost, nil
 		case r.Context().Err() != nil:
-			return false, r.Context().Err()
-		case !isRepeatable:
-			return false, newError(http.StatusInternalServerError, "%v, which may still take effect; only one with an idempotency key can be repeated safely", err)
+			return response, isCallLost || !isUnsent, r.Context().Err()
+		case !isUnsent && !forwarded.isRepeatable(route):
+			return response, true, newError(http.StatusInternalServerError, "%v, which may still take effect; only one with an idempotency key can be repeated safely", err)
 		case errors.Is(err, replication.ErrCallLost):
-			deadline = time.Now().Add(leaderTimeout)
+			deadline, isCallLost = time.Now().Add(leaderTimeout), true
 		case time.Now().After(deadline):
-			return false, newError(http.StatusServiceUnavailable, "the member's leader keeps changing")
+			return response, isCallLost, newError(http.StatusServiceUnavailable, "the member's leader keeps changing")
 		}
 		r.Suspend(func() { r.waitForSignal(nil, maxPollInterval/10) })
 	}

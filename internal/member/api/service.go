@@ -16,7 +16,6 @@ import (
 	"meridian.example/meridian/internal/config"
 	"meridian.example/meridian/internal/gate"
 	"meridian.example/meridian/internal/httpserver"
-	"meridian.example/meridian/internal/member"
 	"meridian.example/meridian/internal/member/private/subscription"
 	"meridian.example/meridian/internal/storage/vfs"
 	"meridian.example/meridian/ledger"
@@ -37,7 +36,7 @@ type Options struct {
 	Directory vfs.FS
 	// Subscriptions, if not nil, is the store of Directory. Machines is nil for a member on one machine.
 	Subscriptions *subscription.Store
-	Machines      *member.Machines
+	Machines      Machines
 	// AllowRemoteWebhooks is the member's setting of that name.
 	AllowRemoteWebhooks bool
 	// TLS is nil for an unencrypted API.

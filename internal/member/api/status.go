@@ -2,7 +2,6 @@ package api
 
 import (
 	"meridian.example/meridian/client"
-	"meridian.example/meridian/internal/member"
 	"meridian.example/meridian/internal/version"
 	"meridian.example/meridian/ledger"
 )
@@ -12,7 +11,7 @@ type statusHandler struct {
 	freshReader
 	guard *guard
 	// machines is Options.Machines.
-	machines *member.Machines
+	machines Machines
 }
 
 func (h statusHandler) getStatus(r *request) error {
