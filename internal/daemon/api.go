@@ -60,6 +60,7 @@ func (s *memberSetup) startAPI(m *Member, listener net.Listener) {
 	apiOptions.Directory, apiOptions.AllowRemoteWebhooks = m.GetDirectory(), s.settings.AllowRemoteWebhooks
 	if apiOptions.Subscriptions = m.Subscriptions(); m.Machines() != nil {
 		apiOptions.Machines = m.Machines()
+		m.startLoop(m.Machines().RunHeartbeat)
 	}
 	service := api.New(apiOptions)
 	options.Logger.Info("member started", "api_address", listener.Addr().String(), "ledger_id", options.Genesis.LedgerID(),

@@ -58,6 +58,8 @@ type Machines struct {
 	minBarrierRound atomic.Uint64
 	// leaderTime is the monotonic time until which there was a leader, and healthyTime that without any failure.
 	leaderTime, healthyTime atomic.Int64
+	// probeErr is the result of the latest probeDisk.
+	probeErr atomic.Pointer[error]
 	// leaderStartTimes are those of the latest leaders, in ascending order. Only the node's goroutine uses them.
 	leaderStartTimes []time.Duration
 }
@@ -276,6 +278,8 @@ func (s *Machines) describeMissingMachines(status *replication.NodeStatus) strin
 func (s *Machines) CheckReady() error {
 	status := s.getStatus()
 	switch missing := s.describeMissingMachines(status); {
+	case s.hasFailed():
+		return s.describeProbeFailure()
 	case status.HasSecondCopy:
 		return nil
 	case status.Err != nil && isDiverged(status.Err):
@@ -299,7 +303,7 @@ func (s *Machines) updateAlarm() {
 	}
 	if err == nil {
 		s.healthyTime.Store(int64(now))
-	} else if now < time.Duration(s.healthyTime.Load())+alarmDelay {
+	} else if now < time.Duration(s.healthyTime.Load())+alarmDelay && !s.hasFailed() {
 		err = nil
 	}
 	s.member.ReportFailure(AlarmReplication, err)
@@ -327,8 +331,13 @@ func (s *Machines) WaitForBarrier(ctx context.Context) error {
 // NewFlagUpdater returns the transport.MachineLinkOptions.UpdateFlags of the public half.
 func (m *Member) NewFlagUpdater() func(time.Duration, *[machines.MaxCount]machines.Peer) machines.Flags {
 	rule := &machines.Succession{Index: m.options.Machines.Index, Count: len(m.options.Machines.Addresses)}
+	var watchdog machines.Watchdog
 	return func(now time.Duration, peers *[machines.MaxCount]machines.Peer) machines.Flags {
-		flags, cause := rule.Update(now, m.GetMachineFlags(), peers)
+		own := m.GetMachineFlags()
+		if watchdog.HasExpired(&m.options.Machines.Queues.Heartbeat, now) {
+			own |= machines.FlagFailed
+		}
+		flags, cause := rule.Update(now, own, peers)
 		if m.SetChosenPeer(rule.HasChosenPeer()); cause != machines.CauseNone {
 			m.Preempt()
 			m.options.Logger.Info("this machine takes over", "cause", cause)

@@ -25,10 +25,12 @@ import (
 	"meridian.example/meridian/internal/must"
 )
 
-// A datagram is the sender's index, a random nonce, and XChaCha20-Poly1305 of its flags, the size and the padded data.
+// A datagram is the sender's index, a random nonce, and XChaCha20-Poly1305 of its flags, the size, the two stamps of a
+// machines.ReplayFilter and the padded data.
 const (
 	linkNonceEnd      = 1 + chacha20poly1305.NonceSizeX
-	linkPlaintextSize = 1 + 2 + machines.DatagramSize
+	linkHeaderSize    = 1 + 2 + 8 + 8
+	linkPlaintextSize = linkHeaderSize + machines.DatagramSize
 	linkDatagramSize  = linkNonceEnd + linkPlaintextSize + chacha20poly1305.Overhead
 
 	// LinkInterval is the mean time between two datagrams to one machine. The instants are a random walk, so
@@ -65,7 +67,8 @@ type linkPeer struct {
 	index          int
 	address        atomic.Pointer[netip.AddrPort]
 	sealer, opener cipher.AEAD
-	// received holds the monotonic time of the latest datagram above its 8 bits of flags.
+	replayFilter   machines.ReplayFilter
+	// received holds the monotonic time of the latest recent datagram above its 8 bits of flags.
 	received atomic.Uint64
 	sendTime time.Duration
 	packet   [linkDatagramSize]byte
@@ -98,7 +101,8 @@ func OpenMachineLink(options MachineLinkOptions) (*MachineLink, error) {
 	}
 	for index := range options.Addresses {
 		if index != options.Index {
-			l.peers = append(l.peers, &linkPeer{index: index, sealer: newCipher(options.Index, index), opener: newCipher(index, options.Index)})
+			peer := &linkPeer{index: index, sealer: newCipher(options.Index, index), opener: newCipher(index, options.Index)}
+			peer.replayFilter.Base, l.peers = l.random.Uint64(), append(l.peers, peer)
 		}
 	}
 	return l, nil
@@ -189,7 +193,10 @@ func (l *MachineLink) sealDatagram(peer *linkPeer) {
 	peer.packet[0], plaintext[0] = byte(l.options.Index), byte(l.flags)
 	cryptorand.Read(nonce)
 	binary.BigEndian.PutUint16(plaintext[1:], l.datagram.Size)
-	copy(plaintext[3:], l.datagram.Data[:])
+	stamp, echo := peer.replayFilter.GetStamps(getLinkTime())
+	binary.BigEndian.PutUint64(plaintext[3:], stamp)
+	binary.BigEndian.PutUint64(plaintext[11:], echo)
+	copy(plaintext[linkHeaderSize:], l.datagram.Data[:])
 	peer.sealer.Seal(plaintext[:0], nonce, plaintext, nil)
 }
 
@@ -215,9 +222,11 @@ func (l *MachineLink) receiveDatagrams() {
 			ciphertext := packet[linkNonceEnd:size]
 			if plaintext, err := peer.opener.Open(ciphertext[:0], packet[1:linkNonceEnd], ciphertext, nil); err == nil {
 				datagram.Size = min(binary.BigEndian.Uint16(plaintext[1:]), machines.DatagramSize)
-				copy(datagram.Data[:], plaintext[3:])
-				l.options.Queues.Incoming[peer.index].Push(&datagram)
-				peer.received.Store(uint64(getLinkTime().Microseconds())<<8 | uint64(plaintext[0]))
+				copy(datagram.Data[:], plaintext[linkHeaderSize:])
+				l.options.Queues.Incoming[peer.index].Push(&datagram) // A stream needs reordered data, and ignores replays.
+				if now := getLinkTime(); peer.replayFilter.Accept(now, binary.BigEndian.Uint64(plaintext[3:]), binary.BigEndian.Uint64(plaintext[11:])) {
+					peer.received.Store(uint64(now.Microseconds())<<8 | uint64(plaintext[0]))
+				}
 			}
 		}
 	}

@@ -3,6 +3,7 @@ package machines
 import (
 	"crypto/rand"
 	"fmt"
+	"io"
 	mathrand "math/rand/v2"
 	"slices"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/document"
 	"meridian.example/meridian/internal/config"
 	"meridian.example/meridian/internal/crypto/seal/sealtest"
 	"meridian.example/meridian/internal/must"
@@ -92,5 +94,16 @@ func BenchmarkAcknowledgement(b *testing.B) {
 				b.ReportMetric(time.Since(postTime).Seconds(), name+"-list-s")
 			}
 		})
+	}
+}
+
+// BenchmarkDocument posts an incompressible document of the largest size to the leader. It needs -benchtime 1x.
+func BenchmarkDocument(b *testing.B) {
+	m := newMemberTest(b)
+	m.startAllExcept()
+	leader := m.Machines[m.waitForRoles(machineCount)].Client
+	for b.Loop() {
+		file := client.File{Name: "large.pdf", Content: io.LimitReader(rand.Reader, document.MaxSize)}
+		must.Get(leader.SubmitDocument(b.Context(), client.Submission{Recipients: []string{m.Members[1].Name}}, file))
 	}
 }

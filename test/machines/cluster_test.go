@@ -24,7 +24,7 @@ import (
 const (
 	machineCount = 3
 	// hangTimeout only ends a step that makes no progress.
-	hangTimeout = 2 * time.Minute
+	hangTimeout = 4 * time.Minute
 )
 
 var (

@@ -5,8 +5,11 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
+	"runtime"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -84,6 +87,27 @@ var leaderFaults = []leaderFault{
 	}},
 }
 
+// privateHalfFaults leave the leader's public process running, so that the servers see nothing.
+var privateHalfFaults = []leaderFault{
+	{"hung private process", func(m *memberTest, index int) func() {
+		privatePID := m.Machines[index].ListPIDs()[1]
+		m.requireSuccess(syscall.Kill(privatePID, syscall.SIGSTOP))
+		return func() { m.requireSuccess(syscall.Kill(privatePID, syscall.SIGCONT)) }
+	}},
+	{"failing disk", func(m *memberTest, index int) func() {
+		path := m.Machines[index].DataDirectory
+		m.requireSuccess(os.Rename(path, path+".moved"))
+		return func() {
+			m.waitUntil("the failed machine names the cause", func(ctx context.Context) bool {
+				health, err := m.Machines[index].Client.GetHealth(ctx)
+				return err == nil && slices.ContainsFunc(health.Alarms, func(a client.Alarm) bool { return strings.Contains(a.Message, "has left the others") })
+			})
+			m.requireSuccess(os.RemoveAll(path + ".moved"))
+			m.replaceDisk(index, "")
+		}
+	}},
+}
+
 // applyFault returns the time from the fault until member 1 has a record that is then posted to another machine.
 func (w *workload) applyFault(fault leaderFault) time.Duration {
 	w.Helper()
@@ -158,6 +182,24 @@ func TestMemberOutlivesEachOfItsMachines(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestLeaderWithAFailedPrivateHalfIsReplaced(t *testing.T) {
+	testutil.SkipIfShort(t)
+	if runtime.GOOS != "linux" {
+		t.Skip("a member has a private process only on Linux")
+	}
+	t.Parallel()
+	m := newMemberTest(t)
+	m.startAllExcept()
+	w := m.startWorkload()
+	for _, fault := range privateHalfFaults {
+		w.applyFault(fault)
+	}
+	w.waitForConfirmations()
+	w.stopClients()
+	m.waitForRoles(machineCount)
+	w.checkRecords(machineCount)
 }
 
 func TestSurvivorOfTwoMachinesRefusesAndSaysHowToGoOn(t *testing.T) {

@@ -30,6 +30,7 @@ type scene struct {
 	count, chosen int
 	isDown        [MaxCount]bool
 	lacksServers  [MaxCount]bool
+	hasFailed     [MaxCount]bool
 	isCut         func(a, b int) bool
 	isLimited     bool
 }
@@ -59,6 +60,9 @@ func (s scene) listPreemptions(fault func(*scene)) string {
 				own = 0
 			case index == s.chosen:
 				own |= FlagChosen
+			}
+			if s.hasFailed[index] {
+				own |= FlagFailed
 			}
 			flags, cause := rules[index].Update(now, own, &peers[index])
 			if cause != CauseNone {
@@ -92,12 +96,17 @@ func TestOneMachinePreemptsAndOnlyOnce(t *testing.T) {
 		"two are separated":            {2, isolate(0), "[1 after 500ms]"},
 		"one link is cut":              {3, func(s *scene) { s.isCut = func(a, b int) bool { return a == 0 && b == 1 } }, "[]"},
 		"the chosen one lacks servers": {3, func(s *scene) { s.lacksServers[0] = true }, "[1 after 1.5s]"},
+		"the chosen one's disk fails":  {3, func(s *scene) { s.hasFailed[0] = true }, "[1 after 0s]"},
+		"a disk of two fails":          {2, func(s *scene) { s.hasFailed[0] = true }, "[1 after 0s]"},
+		"a follower's disk fails":      {3, func(s *scene) { s.hasFailed[1] = true }, "[]"},
+		"the next one's disk fails":    {3, func(s *scene) { s.isDown[0], s.hasFailed[1] = true, true }, "[2 after 500ms]"},
+		"all disks fail":               {3, func(s *scene) { s.hasFailed = [MaxCount]bool{true, true, true} }, "[]"},
 		"the next one lacks servers":   {3, func(s *scene) { s.isDown[0], s.lacksServers[1] = true, true }, "[2 after 500ms]"},
 	} {
 		testutil.RequireEqual(t, name, scene{count: c.count}.listPreemptions(c.fault), c.expected)
 	}
 	// The servers keep an isolated machine, so nothing else ends this fault.
-	testutil.RequireEqual(t, "after many preemptions", scene{count: 3, isLimited: true}.listPreemptions(isolate(0)), "[1 after 16.5s]")
+	testutil.RequireEqual(t, "after many preemptions", scene{count: 3, isLimited: true}.listPreemptions(isolate(0)), "[1 after 1.5s]")
 }
 
 // A machine that preempts counts as a participant at once, and writes only after the previous leases have ended.
@@ -144,4 +153,25 @@ func TestStartingPeerExplainsARefusalUntilItKnowsTheChoice(t *testing.T) {
 		rule.Update(now, 0, &[MaxCount]Peer{{step.peerFlags, now}})
 		testutil.RequireEqual(t, fmt.Sprint("HasChosenPeer with the flags ", step.peerFlags), rule.HasChosenPeer(), step.expected)
 	}
+}
+
+func TestWatchdogCountsNoFreezeOfItsCaller(t *testing.T) {
+	const step = 100 * time.Millisecond
+	var heartbeat Heartbeat
+	var watchdog Watchdog
+	now := time.Hour
+	measureTimeout := func() time.Duration {
+		startTime := now
+		for !watchdog.HasExpired(&heartbeat, now) {
+			now += step
+		}
+		return now - startTime
+	}
+	testutil.RequireEqual(t, "first timeout", measureTimeout(), heartbeatTimeout-silenceTimeout+step)
+	heartbeat.Send()
+	testutil.RequireEqual(t, "timeout after a heartbeat", measureTimeout(), heartbeatTimeout+step)
+	heartbeat.Send()
+	watchdog.HasExpired(&heartbeat, now)
+	now += time.Hour
+	testutil.RequireEqual(t, "timeout after a freeze", measureTimeout(), heartbeatTimeout-silenceTimeout+step)
 }

@@ -11,7 +11,7 @@ const (
 	// MaxCount is the largest number of machines of one member.
 	MaxCount = 3
 	// DatagramSize is the capacity of a datagram. With the link's overhead and IPv6, a packet has 1,420 bytes.
-	DatagramSize = 1328
+	DatagramSize = 1312
 	queueLength  = 128
 )
 
@@ -30,7 +30,10 @@ type Queue struct {
 }
 
 // Queues has the queues to and from each other machine.
-type Queues struct{ Outgoing, Incoming [MaxCount]Queue }
+type Queues struct {
+	Outgoing, Incoming [MaxCount]Queue
+	Heartbeat          Heartbeat
+}
 
 // GetLength returns the number of queued datagrams.
 func (q *Queue) GetLength() int { return int(q.pushCount.Load() - q.popCount.Load()) }

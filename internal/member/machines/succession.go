@@ -4,7 +4,7 @@ import "time"
 
 // The servers choose among the processes of a member, and need four rounds to give up on a silent one. The
 // other processes then wait for seven more. A machine that learns of the failure from the link skips both waits:
-// it preempts, with an incarnation that the servers prefer. Its inputs are public, so it shows nothing of the outbox.
+// it preempts, with an incarnation that the servers prefer. No input depends on the member's requests.
 
 // Flags is what a machine says about itself in every datagram.
 type Flags uint8
@@ -13,11 +13,15 @@ type Flags uint8
 const (
 	// FlagChosen means that the servers accept the machine's shares, or that it has just preempted.
 	FlagChosen Flags = 1 << iota
-	// FlagReachesServers means that the servers answer its shares or probes, and that it may preempt at once.
+	// FlagReachesServers means that the servers answer its shares or probes.
 	FlagReachesServers
-	// flagHearsChosen means that another machine, which this one hears, has FlagChosen.
+	// FlagFailed means that the Heartbeat of its private half has stopped, so that it can acknowledge nothing.
+	FlagFailed
+	// flagHearsChosen means that another machine, which this one hears, has FlagChosen without FlagFailed.
 	flagHearsChosen
 )
+
+func (f Flags) canPreempt() bool { return f&(FlagReachesServers|FlagFailed) == FlagReachesServers }
 
 // Cause tells why a machine preempts.
 type Cause string
@@ -26,6 +30,7 @@ type Cause string
 const (
 	CauseNone    Cause = ""
 	CauseSilence Cause = "the chosen machine is silent"
+	CauseFailure Cause = "the disk or the private process of the chosen machine has failed"
 	CauseVacancy Cause = "the servers accept the shares of no machine"
 )
 
@@ -35,7 +40,7 @@ const (
 	// vacancyTimeout applies if no machine is chosen although none has become silent.
 	vacancyTimeout = 1500 * time.Millisecond
 	// rankDelay separates the machines, so that one preempts first.
-	rankDelay = time.Second
+	rankDelay = 500 * time.Millisecond
 	// claimDuration exceeds the time from a preemption to the servers' first answer.
 	claimDuration = 4 * time.Second
 	// startDuration leaves the first choice to the servers, which then also show an unrelated node with the same key.
@@ -43,8 +48,8 @@ const (
 	// vacancyInterval keeps two sets of machines with one key from displacing each other at once.
 	vacancyInterval = time.Minute
 	// A process preempts at once at most twice per preemptionInterval, and otherwise after limitedDelay. Each preemption
-	// stops the member's writes for some rounds, and whoever drops datagrams of the link can cause one.
-	preemptionInterval, limitedDelay = 5 * time.Minute, 15 * time.Second
+	// stops the member's writes for some rounds, which short losses on the link must not do again and again.
+	preemptionInterval, limitedDelay = 5 * time.Minute, time.Second
 )
 
 // Peer is the latest datagram from another machine. Its zero value means that there was none.
@@ -77,9 +82,9 @@ func (s *Succession) Update(now time.Duration, own Flags, peers *[MaxCount]Peer)
 	if s.updateTime = now; now < s.claimEnd {
 		own |= FlagChosen
 	}
-	reachesServers, delay := own&FlagReachesServers != 0, time.Duration(0)
+	delay := time.Duration(0)
 	if now < s.nextPreemptionTime-preemptionInterval {
-		own, delay = own&^FlagReachesServers, limitedDelay+time.Duration(s.Index)*rankDelay
+		delay = limitedDelay
 	}
 	isHeard := func(index int) bool {
 		return peers[index].ReceiveTime > 0 && now-peers[index].ReceiveTime < silenceTimeout
@@ -91,13 +96,15 @@ func (s *Succession) Update(now time.Duration, own Flags, peers *[MaxCount]Peer)
 			continue
 		}
 		if heardCount++; peer.Flags&FlagChosen != 0 {
-			own, s.chosenPeer = own|flagHearsChosen, index+1
+			s.chosenPeer = index + 1
 		}
-		if peer.Flags&(FlagChosen|flagHearsChosen) != 0 {
+		if peer.Flags&(FlagChosen|FlagFailed) == FlagChosen {
+			own, s.chosenTime = own|flagHearsChosen, now
+		} else if peer.Flags&flagHearsChosen != 0 {
 			s.chosenTime = now
 		}
 		s.hasStartingPeer = s.hasStartingPeer || !s.hasKnownChosen && peer.Flags&FlagReachesServers == 0
-		if index < s.Index && peer.Flags&FlagReachesServers != 0 {
+		if index < s.Index && peer.Flags.canPreempt() {
 			delay += rankDelay
 		}
 	}
@@ -106,10 +113,12 @@ func (s *Succession) Update(now time.Duration, own Flags, peers *[MaxCount]Peer)
 		return own, CauseNone
 	}
 	switch vacancy := now - s.chosenTime - delay; {
-	case !reachesServers || vacancy <= 0:
+	case !own.canPreempt() || vacancy <= 0:
 		return own, CauseNone
 	case s.chosenPeer > 0 && !isHeard(s.chosenPeer-1) && 1+heardCount >= s.Count-1:
 		cause = CauseSilence
+	case s.chosenPeer > 0 && isHeard(s.chosenPeer-1) && peers[s.chosenPeer-1].Flags&FlagFailed != 0:
+		cause = CauseFailure
 	case heardCount > 0 && vacancy > vacancyTimeout && now >= s.nextVacancyTime:
 		cause, s.nextVacancyTime = CauseVacancy, now+vacancyInterval
 	default:

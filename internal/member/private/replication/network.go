@@ -9,6 +9,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"meridian.example/meridian/internal/codec"
@@ -22,6 +23,8 @@ const (
 	pollInterval = time.Millisecond
 	// minCompressedSize is the size from which a value is compressed. A link of a fixed rate does not show the result.
 	minCompressedSize = 512
+	// Above bulkBacklogSize, the queue holds enough datagrams to keep the link busy while the gate is closed.
+	bulkBacklogSize, bulkQueueLength = 24 << 10, 20
 )
 
 // envelope is one message of a stream. It has one field.
@@ -60,6 +63,9 @@ type network struct {
 	// queueLength is how many datagrams may wait for the link. Further ones would delay acknowledgments.
 	queueLength int
 	getTime     func() time.Duration
+	// hasFailed means that the machine's heartbeat has stopped. It then has no sessions, since its loop may hang in a write.
+	hasFailed atomic.Bool
+	watchdog  machines.Watchdog
 	// input receives a value when a message may have arrived or a session has changed, and output when one is to be sent.
 	input, output chan struct{}
 
@@ -110,6 +116,8 @@ func (n *network) moveDatagrams(datagram *machines.Datagram) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	now := n.getTime()
+	hasFailed := n.watchdog.HasExpired(&n.queues.Heartbeat, now)
+	n.hasFailed.Store(hasFailed)
 	for index, stream := range n.streams {
 		if stream == nil {
 			continue
@@ -121,7 +129,14 @@ func (n *network) moveDatagrams(datagram *machines.Datagram) {
 				sendSignal(n.input)
 			}
 		}
-		for datagram.Size = 1; datagram.Size > 0 && outgoing.GetLength() < n.queueLength; outgoing.Push(datagram) {
+		queueLength := n.queueLength
+		if hasFailed {
+			stream.endSession()
+			queueLength = 0
+		} else if stream.GetBacklogSize() > bulkBacklogSize {
+			queueLength = max(queueLength, bulkQueueLength)
+		}
+		for datagram.Size = 1; datagram.Size > 0 && outgoing.GetLength() < queueLength; outgoing.Push(datagram) {
 			datagram.Size = uint16(stream.FillDatagram(datagram.Data[:], now))
 		}
 		if stream.GetSession() != session {

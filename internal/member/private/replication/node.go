@@ -97,6 +97,9 @@ func OpenNode(options NodeOptions) (n *Node, err error) {
 // GetStatus never waits.
 func (n *Node) GetStatus() *NodeStatus { return n.status.Load() }
 
+// HasFailed reports whether the heartbeat of NodeOptions.Queues has stopped. The status can then be outdated.
+func (n *Node) HasFailed() bool { return n.network.hasFailed.Load() }
+
 // Run works until ctx ends, and closes the Node.
 func (n *Node) Run(ctx context.Context) {
 	var loops sync.WaitGroup

@@ -1,0 +1,35 @@
+package machines
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// HeartbeatInterval is that of the private half's probe of its disk.
+	HeartbeatInterval = time.Second
+	// heartbeatTimeout is long because a failover is observable, and private load can delay a heartbeat.
+	heartbeatTimeout = 10 * time.Second
+)
+
+// Heartbeat counts the private half's successful probes. It holds no pointers.
+type Heartbeat struct{ count atomic.Uint64 }
+
+// Send is called each HeartbeatInterval, whether or not the member has requests.
+func (h *Heartbeat) Send() { h.count.Add(1) }
+
+// Watchdog detects that a Heartbeat has stopped. It is not safe for concurrent use.
+type Watchdog struct {
+	count uint64
+	// silence is the time since the latest heartbeat up to checkTime, without the freezes of the caller.
+	checkTime, silence time.Duration
+}
+
+// HasExpired must be called several times a second, with a monotonic time.
+func (w *Watchdog) HasExpired(heartbeat *Heartbeat, now time.Duration) bool {
+	w.silence, w.checkTime = w.silence+min(now-w.checkTime, silenceTimeout), now
+	if count := heartbeat.count.Load(); count != w.count {
+		w.count, w.silence = count, 0
+	}
+	return w.silence > heartbeatTimeout
+}
