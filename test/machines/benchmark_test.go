@@ -104,6 +104,7 @@ func BenchmarkDocument(b *testing.B) {
 	leader := m.Machines[m.waitForRoles(machineCount)].Client
 	for b.Loop() {
 		file := client.File{Name: "large.pdf", Content: io.LimitReader(rand.Reader, document.MaxSize)}
-		must.Get(leader.SubmitDocument(b.Context(), client.Submission{Recipients: []string{m.Members[1].Name}}, file))
+		_, err := leader.SubmitDocument(b.Context(), client.Submission{Recipients: []string{m.Members[1].Name}}, file)
+		m.requireSuccess(err)
 	}
 }

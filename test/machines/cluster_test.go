@@ -115,7 +115,26 @@ func (m *memberTest) waitUntil(description string, condition func(context.Contex
 	ctx, cancel := context.WithTimeout(m.Context(), hangTimeout)
 	defer cancel()
 	if err := m.ListProcesses().WaitUntil(ctx, func() bool { return condition(ctx) }); err != nil {
+		m.logPendingRecords()
 		m.Fatalf("wait until %s: %v", description, err)
+	}
+}
+
+// logPendingRecords shows what each machine that answers has not finished.
+func (m *memberTest) logPendingRecords() {
+	ctx, cancel := context.WithTimeout(m.Context(), 10*time.Second)
+	defer cancel()
+	for _, machine := range m.Machines {
+		reader := *machine.Client
+		reader.AllowsStaleReads = true
+		status, err := reader.GetStatus(ctx)
+		m.Logf("%s has the role %s, height %d and %d queued requests; error %v", machine.Name, machine.GetRole(ctx), status.Height, status.QueuedCount, err)
+		for _, state := range []client.State{client.StateQueued, client.StateSubmitted} {
+			page, _ := reader.ReadOutbox(ctx, client.RecordQuery{Filter: client.RecordFilter{State: state}, Limit: 5})
+			for _, record := range page.Records {
+				m.Logf("%s is %s, with the reason %q: %.30q", record.ID, state, record.Reason, record.Body)
+			}
+		}
 	}
 }
 
