@@ -2,6 +2,7 @@ package main
 
 import (
 	"crypto/ed25519"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -65,7 +66,8 @@ func writeLedger(layout *devnet.Layout, path string, o options) error {
 	if err != nil {
 		return err
 	}
-	blocks, err := store.Open(directory, store.Options{Genesis: layout.Genesis, IndexEntries: true})
+	// This retention prunes nothing, and gives 32 segments. Only the last is copied for each node.
+	blocks, err := store.Open(directory, store.Options{Genesis: layout.Genesis, IndexEntries: true, RetainBlocks: uint64(o.blockCount / 8), GetPruneLimit: func() uint64 { return 0 }})
 	if err != nil {
 		return errors.Join(err, directory.Close())
 	}
@@ -81,6 +83,9 @@ func (g *generator) appendBatch(blocks *store.Store, firstBlockIndex int) error 
 	for offset := range batch {
 		tasks.Go(func() (err error) {
 			batch[offset], err = g.buildEntries(firstBlockIndex + offset)
+			for g.hasFullBlocks && len(batch[offset]) < g.shape.Parameters.RoundCapacity {
+				batch[offset] = append(batch[offset], newDecoy())
+			}
 			return err
 		})
 	}
@@ -105,6 +110,14 @@ func (g *generator) appendBatch(blocks *store.Store, firstBlockIndex int) error 
 		}
 	}
 	return nil
+}
+
+// newDecoy returns an entry that every member must try to open.
+func newDecoy() ledger.Entry {
+	entry := ledgertest.NewEntry(rand.Text())
+	entry.Payload = make([]byte, ledger.MaxPayloadSize)
+	rand.Read(entry.Payload)
+	return entry
 }
 
 // buildEntries returns an equal share of all entries.

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/config"
+	"meridian.example/meridian/internal/protocol/sizing"
 	"meridian.example/meridian/internal/tools/devnet"
 	"meridian.example/meridian/ledger"
 )
@@ -22,6 +23,7 @@ type options struct {
 	shape                  devnet.Shape
 	blockCount, entryCount int
 	eventCount, packSize   int
+	hasFullBlocks          bool
 }
 
 func main() {
@@ -33,9 +35,20 @@ func main() {
 	flag.IntVar(&o.entryCount, "entries", 400_000, "number of 1,024-byte entries")
 	flag.IntVar(&o.eventCount, "events", 0, "number of further records, DCSA events that member-1 seals to member-0")
 	flag.IntVar(&o.packSize, "pack-size", 100, "largest number of events in a pack; 1 seals each alone")
+	flag.BoolVar(&o.hasFullBlocks, "full-blocks", false, "fill every block with further entries, as the padding does")
+	var load sizing.Load
+	flag.Float64Var(&load.PeakRate, "peak-rate", 0, "unless 0, size the rounds and blocks as genesis create does")
+	flag.Float64Var(&load.MemberRate, "member-rate", 1, "as for genesis create")
 	flag.Parse()
 	o.shape.Parameters = o.shape.Parameters.WithRosterSize(max(o.shape.GetRosterSize(), devnet.DefaultShape().MemberCount))
-	if err := generateCluster(o); err != nil {
+	var err error
+	if load.PeakRate > 0 {
+		o.shape.Parameters, err = sizing.Derive(load, o.shape.Parameters)
+	}
+	if err == nil {
+		err = generateCluster(o)
+	}
+	if err != nil {
 		fmt.Fprintln(os.Stderr, "largeledger:", err)
 		os.Exit(1)
 	}
