@@ -24,6 +24,9 @@ func (g *Genesis) WithSuccessions(hashes ...Hash) *Genesis {
 	return &Genesis{Name: g.Name, Configuration: c, trustedTransitions: g.trustedTransitions}
 }
 
+// ListSuccessions returns the hashes of [Genesis.WithSuccessions].
+func (g *Genesis) ListSuccessions() []Hash { return slices.Clone(g.Configuration.successions) }
+
 // GetLostGroup returns the group that a succession replaces. It reports false for any other change.
 func (c *Change) GetLostGroup() (group uint8, isSuccession bool) {
 	index := slices.IndexFunc(c.Groups[:], func(g *Group) bool { return g != nil })

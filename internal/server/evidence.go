@@ -97,7 +97,7 @@ func (s *Server) mayLackBlocks() bool {
 // isSuspended reports whether the server must not extend its chain.
 func (s *Server) isSuspended() bool {
 	return s.evidence.witnessed != nil || s.evidence.mayLackBlocks || s.evidence.fork != nil || isProtocolRetired(s.tip) ||
-		s.options.Storage != nil && s.tip.Height < s.options.Storage.GetFence().Height
+		s.options.Storage != nil && s.options.Storage.IsFenced()
 }
 
 // getCertifiedHeight returns the highest height that the chain, a witness or the trusted checkpoint proves.

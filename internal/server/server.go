@@ -222,6 +222,9 @@ func (s *Server) loadChain() error {
 func (s *Server) startReplica() {
 	s.responder = catchup.NewResponder(s.options.Host, s.options.Storage.Blocks)
 	s.responder.Archive = s.options.Archive
+	if hashes := s.options.Storage.ListPendingSuccessions(); len(hashes) > 0 {
+		s.recorder.Logger.Warn("this replica signs no block until its chain has every hash of the setting successions", "missing_hashes", hashes)
+	}
 	s.repairer = catchup.NewRepairer(s.options.Storage.Blocks)
 	s.replica = replica.New(replica.Options{
 		Storage: s.options.Storage, Repairer: s.repairer, FindGroupKey: s.options.Keyring.FindGroupKey,

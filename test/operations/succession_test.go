@@ -4,17 +4,19 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"meridian.example/meridian/internal/cli/ceremony"
+	"meridian.example/meridian/internal/storage/datadir"
 	"meridian.example/meridian/internal/testutil"
 )
 
 // certifySuccession takes the steps of docs/operators.md up to the publication, and returns the hashes.
-func (d *deployment) certifySuccession() (hashes []string) {
+func (d *deployment) certifySuccession(certifiers []string) (hashes []string) {
 	d.requireSuccess(os.Mkdir(d.getPath("south"), 0o700))
 	d.runCommand("key generate operator south/operator.key --name south")
 	d.runCommand("key generate group south/group.key --name south")
@@ -29,15 +31,21 @@ func (d *deployment) certifySuccession() (hashes []string) {
 	for _, group := range []string{"east", "north", "south"} {
 		d.runCommand("succession sign succession.json --genesis genesis.json --key %s/operator.key", group)
 	}
-	for _, name := range listReplicaNames("east", "north") {
+	hashes = regexp.MustCompile("[0-9a-f]{64}").FindAllString(d.expectExitCode(1, "succession certify succession.json --config east-1/settings.toml"), -1)
+	for _, name := range certifiers {
+		d.acceptSuccession(hashes, name)
 		d.runCommand("succession certify succession.json --config %s/settings.toml", name)
 	}
 	var review ceremony.SuccessionReview
 	d.decodeJSON(d.runCommand("succession show succession.json --genesis genesis.json --json"), &review)
-	for _, hash := range review.Hashes {
-		hashes = append(hashes, hash.String())
-	}
+	testutil.RequireEqual(d, "published hashes", fmt.Sprint(review.Hashes), fmt.Sprint(hashes))
 	return hashes
+}
+
+func (d *deployment) acceptSuccession(hashes []string, names ...string) {
+	for _, name := range names {
+		d.addSettings(name, "successions = ['"+strings.Join(hashes, "', '")+"']")
+	}
 }
 
 // waitForUncertifiedBlock returns the observer's height, once the surviving replicas have stayed there for some rounds, and have signed the next block.
@@ -74,10 +82,13 @@ func TestSuccession(t *testing.T) {
 	d.startNodes(lost...)
 	height := d.waitForUncertifiedBlock()
 	d.killNodes(slices.Concat(lost, survivors)...)
-	hashes := d.certifySuccession()
+	hashes := d.certifySuccession(survivors[1:]) // east-1 has neither the setting nor the fence.
 	testutil.RequireEqual(t, "count of accepted blocks", len(hashes), 2)
 
-	// The lost group returns, and finds the others bound to the succession.
+	// The lost group returns, and finds the others bound to the succession, even without the file of their promise.
+	for _, name := range survivors[1:] {
+		d.requireSuccess(os.Remove(d.getPath(name + "/data/" + datadir.FenceName)))
+	}
 	for _, name := range lost {
 		d.nodes[name].Command[0] = executable
 	}
@@ -89,13 +100,8 @@ func TestSuccession(t *testing.T) {
 	if output := d.expectExitCode(1, "succession save succession.json --config east-1/settings.toml"); !strings.Contains(output, "the setting successions") {
 		t.Fatalf("save without the setting printed %q", output)
 	}
-	acceptSuccession := func(names ...string) {
-		for _, name := range names {
-			d.addSettings(name, "successions = ['"+strings.Join(hashes, "', '")+"']")
-		}
-	}
 	successors := listReplicaNames("south")
-	acceptSuccession(slices.Concat(survivors, successors)...)
+	d.acceptSuccession(hashes, slices.Concat(survivors[:1], successors)...)
 	for _, name := range survivors {
 		d.runCommand("succession save succession.json --config %s/settings.toml", name)
 	}
@@ -107,7 +113,7 @@ func TestSuccession(t *testing.T) {
 	// Two of five members are too few, whatever the three operators do.
 	restartWithSuccession := func(names ...string) {
 		d.stopNodes(names...)
-		acceptSuccession(names...)
+		d.acceptSuccession(hashes, names...)
 		d.startNodes(names...)
 	}
 	restartWithSuccession(observerName, "carrier")

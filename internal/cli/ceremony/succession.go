@@ -8,6 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"meridian.example/meridian/internal/config"
@@ -182,6 +184,9 @@ func (o *OpenSuccession) Certify(storage *replica.Storage, keys []ed25519.Privat
 	if err != nil {
 		return err
 	}
+	if err := o.checkAccepted(); err != nil {
+		return err
+	}
 	if err := storage.SaveFence(fence); err != nil {
 		return err
 	}
@@ -190,6 +195,20 @@ func (o *OpenSuccession) Certify(storage *replica.Storage, keys []ed25519.Privat
 			signature := ledger.ReplicaSignature{Replica: identity.Self, Signature: ledger.Sign(identity.Key, o.blocks[index].Header.Hash())}
 			o.Signatures[index] = append(slices.DeleteFunc(o.Signatures[index], func(s ledger.ReplicaSignature) bool { return s.Replica == identity.Self }), signature)
 		}
+	}
+	return nil
+}
+
+// checkAccepted requires the setting by which a replica keeps its promise after the loss of its data_dir.
+func (o *OpenSuccession) checkAccepted() error {
+	var missing []string
+	for _, block := range o.blocks {
+		if hash := block.Header.Hash(); !slices.Contains(o.genesis.ListSuccessions(), hash) {
+			missing = append(missing, strconv.Quote(hash.String()))
+		}
+	}
+	if len(missing) > 0 {
+		return fmt.Errorf("first add %s to this replica's setting successions, in place of the hashes of any abandoned succession: that keeps its promise if its data_dir is lost", strings.Join(missing, ", "))
 	}
 	return nil
 }

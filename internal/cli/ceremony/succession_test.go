@@ -10,6 +10,7 @@ import (
 	"meridian.example/meridian/internal/server/replica"
 	"meridian.example/meridian/internal/storage/store"
 	"meridian.example/meridian/internal/storage/vfs"
+	"meridian.example/meridian/internal/storage/vfs/memfs"
 	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/ledger"
 )
@@ -63,7 +64,11 @@ func (f *successionFixture) propose(proposer ledger.ServerID) *OpenSuccession {
 
 func (f *successionFixture) certify(o *OpenSuccession, group, index uint8) error {
 	id := ledger.ServerID{Group: group, Index: index}
-	return o.Certify(f.storages[id], []ed25519.PrivateKey{f.chain.GetServerKey(id)})
+	accepting := *o
+	for _, block := range o.blocks {
+		accepting.genesis = accepting.genesis.WithSuccessions(block.Header.Hash())
+	}
+	return accepting.Certify(f.storages[id], []ed25519.PrivateKey{f.chain.GetServerKey(id)})
 }
 
 func (f *successionFixture) certifyMajority(o *OpenSuccession, group uint8) {
@@ -132,4 +137,23 @@ func TestSuccessionNeedsTheVerifiersSetting(t *testing.T) {
 		_, err := base.PreviewChange(&change, block.Header.Round)
 		testutil.RequireErrorContains(t, err, "exactly one group")
 	}
+}
+
+func TestSettingFencesAReplicaWithAnEmptyDisk(t *testing.T) {
+	self := ledger.ServerID{}
+	f := newSuccessionFixture(t, self, ledger.ServerID{Group: 1})
+	o := f.propose(self)
+	testutil.RequireErrorContains(t, o.Certify(f.storages[self], []ed25519.PrivateKey{f.chain.GetServerKey(self)}), "first add")
+	testutil.RequireEqual(t, "a refused certification fences", f.storages[self].IsFenced(), false)
+	f.certifyMajority(o, 0)
+	f.certifyMajority(o, 1)
+	testutil.RequireEqual(t, "the file fences without the setting", f.storages[self].IsFenced(), true)
+
+	genesis := f.chain.Genesis.WithSuccessions(must.Get(o.Review()).Hashes...)
+	emptied := must.Get(replica.OpenStorage(memfs.New(1), genesis))
+	testutil.RequireSuccess(t, emptied.Blocks.Append(f.chain.Blocks[0], must.Get(genesis.Tip().Extend(f.chain.Blocks[0]))))
+	testutil.RequireEqual(t, "pending hashes", len(emptied.ListPendingSuccessions()), 2)
+	testutil.RequireEqual(t, "the setting fences without the file", emptied.IsFenced(), true)
+	testutil.RequireSuccess(t, o.Save(emptied))
+	testutil.RequireEqual(t, "the replica is fenced after the succession", emptied.IsFenced(), false)
 }

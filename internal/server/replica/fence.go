@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 
 	"meridian.example/meridian/internal/storage/datadir"
 	"meridian.example/meridian/internal/storage/vfs"
@@ -34,6 +35,27 @@ func (s *Storage) loadFence() error {
 
 // GetFence returns the zero value unless the replica has certified a succession.
 func (s *Storage) GetFence() Fence { return s.fence }
+
+// ListPendingSuccessions returns the hashes of the setting successions that the stored chain lacks.
+func (s *Storage) ListPendingSuccessions() []ledger.Hash {
+	hashes := s.Blocks.Genesis().ListSuccessions()
+	if len(hashes) == 0 {
+		return nil
+	}
+	for _, block := range s.Blocks.GetTransitions(s.Blocks.Tip().Height) {
+		if _, isSuccession := block.Change.GetLostGroup(); isSuccession {
+			hashes = slices.DeleteFunc(hashes, func(hash ledger.Hash) bool { return hash == block.Header.Hash() || hash == block.Header.PreviousHash })
+		}
+	}
+	return hashes
+}
+
+// IsFenced reports whether the replica awaits a succession, and so must sign no block. An empty or
+// restored data_dir lacks the Fence, so the settings, which must precede a certification, count too.
+func (s *Storage) IsFenced() bool {
+	s.hasAllSuccessions = s.hasAllSuccessions || len(s.ListPendingSuccessions()) == 0
+	return !s.hasAllSuccessions || s.Blocks.Tip().Height < s.fence.Height
+}
 
 // SaveFence durably replaces the fence. It must precede the replica's signature of a succession.
 func (s *Storage) SaveFence(fence Fence) error {

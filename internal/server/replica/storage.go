@@ -35,6 +35,8 @@ type Storage struct {
 	stateFile *store.StateFile
 	state     durableState
 	fence     Fence
+	// hasAllSuccessions caches an empty result of ListPendingSuccessions.
+	hasAllSuccessions bool
 	// isInitialized is false for an empty disk, which may have lost votes.
 	isInitialized bool
 	// isRestored is true while the directory has restoredFileName.
