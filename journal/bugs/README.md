@@ -46,6 +46,7 @@ Each page has the finder, the symptom, the cause, the fix, the test and the cost
 - [A first record of placeholders became the header](csv-first-row-of-words.md)
 - [A first-release directory was adopted before its owner could be seen](owner-before-catch-up.md)
 - [A follower ended if the node restarted in its first five seconds](follower-first-poll.md)
+- [A follower kept a saved record queued](follower-forgets-a-pack.md)
 - [A follower skipped records after a fork](cursor-after-a-fork.md)
 - [A fork with a change went undetected](fork-with-a-change.md)
 - [A frozen public process looked healthy](frozen-public-process.md)

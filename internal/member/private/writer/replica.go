@@ -84,7 +84,7 @@ func (s *sender) GetWatermark() Watermark {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	coverage, cursor := s.coverage.getStored(), s.outbox.GetCursor()
-	mark := Watermark{Height: s.view.Tip.Height, RecoveryHeight: cursor.RecoveryHeight, Release: cursor.Release, GapTime: coverage.PrunedHorizon, PackedSequences: map[uint64]bool{}}
+	mark := Watermark{Height: max(s.view.Tip.Height, s.scannedHeight), RecoveryHeight: cursor.RecoveryHeight, Release: cursor.Release, GapTime: coverage.PrunedHorizon, PackedSequences: map[uint64]bool{}}
 	if mark.BarrierHeight = s.coverage.barrierHeight.Load(); mark.BarrierHeight > 0 {
 		mark.ExclusiveHeight = s.exclusiveHeight
 	}

@@ -199,3 +199,29 @@ func TestRandomFailoversLoseAndRepeatNothing(t *testing.T) {
 		})
 	}
 }
+
+// The leader reads its store later than its view, so it can have seen a pack's last entry above the view's tip.
+func TestFollowerKeepsAPackThatTheLeaderCompletedAboveItsView(t *testing.T) {
+	t.Parallel()
+	p := &machinePair{leader: newHarnessWithOrderSetting(t, nil)}
+	p.follower = p.leader.startSecondProcess(memfs.New(1))
+	p.assignRoles()
+	p.leader.runRounds(10)
+	id := p.leader.submitAll(newIncompressibleRecord(1, 2000))[0]
+	var entries []ledger.Entry
+	for entries = p.leader.sendRound(); len(entries) == 0; entries = p.leader.sendRound() {
+		p.leader.certifyRound()
+	}
+	p.leader.certifyRound(entries[0])
+	entries = p.leader.sendRound()
+	p.leader.appendBlock(p.leader.view.NextRound-1, entries...)
+	chain := p.leader.chain
+	p.leader.requireSuccess(p.leader.store.Append(chain.Blocks[chain.Tip.Height-1], chain.Tip))
+	p.leader.requireSuccess(p.leader.writer.Advance(p.leader.view))
+	p.leader.expectState(id, StateSaved, "")
+	p.advanceFollower(true)
+	p.leader.runRounds(1)
+	p.advanceFollower(true)
+	testutil.RequireEqual(t, "queued requests of the follower", p.follower.writer.GetQueuedCount(), 0)
+	p.expectState(id, StateSaved)
+}
