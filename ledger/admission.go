@@ -40,16 +40,17 @@ const (
 	TableDamaged               // too many cells stayed undecoded, or it decoded to too many attempts
 	TableShort                 // it decoded to too few attempts
 	TableAbsent                // the block only saves a change, or closes a void round
+	TableMuted                 // at most half of the roster could write, which would hide no author, so it has only decoys
 )
 
 // IsClosing reports whether the block only proves that its round is void, so that authors can retry in the next one.
 func (h Header) IsClosing() bool { return h.Table == TableAbsent && !h.HasChange() }
 
-var tableStateNames = []string{"decoded", "overflowed", "damaged", "short", "absent"}
+var tableStateNames = []string{"decoded", "overflowed", "damaged", "short", "absent", "muted"}
 
 // String returns the state's name in JSON documents.
 func (s TableState) String() string {
-	if s > TableAbsent {
+	if s > TableMuted {
 		return fmt.Sprintf("TableState(%d)", uint8(s))
 	}
 	return tableStateNames[s]

@@ -87,13 +87,15 @@ func (h *Header) validate() error {
 		return fmt.Errorf("admission is %+v, expected %+v for rate %d", h.Admission, expected, h.GetRate())
 	}
 	var countErr error
+	maxTable := TableAbsent
 	if version == 3 {
+		maxTable = TableMuted
 		countErr = cmp.Or(checkRange("entry_count", int64(h.EntryCount), 0, math.MaxUint16), checkRange("participant_count", int64(h.ParticipantCount), 0, maxUint24))
 	}
 	return cmp.Or(
 		countErr,
 		checkRange("rate", int64(h.GetRate()), 0, MaxRate),
-		checkRange("table", int(h.Table), 0, int(TableAbsent)),
+		checkRange("table", int(h.Table), 0, int(maxTable)),
 		checkRange("stride_shift", int(h.StrideShift), 0, MaxStrideShift),
 		checkRange("gap_half_rounds", int(h.Gap), 0, int(MaxGap)),
 	)

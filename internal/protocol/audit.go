@@ -20,7 +20,11 @@ type AuditItem struct {
 	Member uint32
 	Digest [32]byte
 	Tag    [16]byte
+	// IsMuted is that of the SubmissionHeader. It is encoded as mutedBit of Member.
+	IsMuted bool
 }
+
+const mutedBit = 1 << 31
 
 // AuditList is a worker's signed statement of the shares that it holds for a round.
 type AuditList struct {
@@ -54,6 +58,9 @@ type AuditBundle struct {
 
 // AppendItem adds item at the end of the list.
 func (l *AuditList) AppendItem(item AuditItem) {
+	if item.IsMuted {
+		item.Member |= mutedBit
+	}
 	l.Items = binary.BigEndian.AppendUint32(l.Items, item.Member)
 	l.Items = append(append(l.Items, item.Digest[:]...), item.Tag[:]...)
 }
@@ -64,7 +71,8 @@ func (l *AuditList) CountItems() int { return len(l.Items) / AuditItemSize }
 // GetItem returns the item at index.
 func (l *AuditList) GetItem(index int) AuditItem {
 	item := l.Items[index*AuditItemSize:]
-	return AuditItem{Member: binary.BigEndian.Uint32(item), Digest: [32]byte(item[4:]), Tag: [16]byte(item[36:])}
+	member := binary.BigEndian.Uint32(item)
+	return AuditItem{Member: member &^ mutedBit, Digest: [32]byte(item[4:]), Tag: [16]byte(item[36:]), IsMuted: member&mutedBit != 0}
 }
 
 // ComputeHash returns the digest that the worker signs. It binds the list to the

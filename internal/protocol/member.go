@@ -62,6 +62,8 @@ type SubmissionHeader struct {
 	Incarnation Incarnation
 	// IsUpgradeStaged means that the member has the executable of the next protocol.
 	IsUpgradeStaged bool
+	// IsMuted, in a late part, means that the member's frames may not have allowed it an attempt. It never depends on the outbox.
+	IsMuted bool
 }
 
 // Report is the part of a summary frame that is specific to one member.
@@ -99,7 +101,7 @@ type Report struct {
 // The encoded sizes of the fixed-layout headers.
 const (
 	WelcomeSize          = 17
-	SubmissionHeaderSize = 43
+	SubmissionHeaderSize = 44
 	ReportSize           = 149
 )
 

@@ -26,6 +26,8 @@ var tableAlarms = [...]struct {
 	{ledger.TableOverflowed, 2, telemetry.AlarmOverflowedTables, "overflowed: members post more than a table holds, or claim to"},
 	{ledger.TableDamaged, 4, telemetry.AlarmDamagedTables, "were damaged: members jam them, or a server corrupts its sum"},
 	{ledger.TableShort, 4, telemetry.AlarmShortTables, "held too few attempts: members claim more than they write"},
+	// After a restart of all members, up to 32 named rounds are muted.
+	{ledger.TableMuted, 48, telemetry.AlarmTooFewParticipants, "carried no entry: most members restart, or get their blocks too late to write"},
 }
 
 // tableHistory has bit i of element k set if the table i blocks ago had the state of tableAlarms[k].

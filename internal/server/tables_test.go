@@ -16,6 +16,7 @@ func TestTableAlarmsNoticeAFloodThatAdmissionKeepsIntermittent(t *testing.T) {
 	}{
 		{ledger.TableOverflowed, 1, 2}, {ledger.TableOverflowed, 36, 72}, {ledger.TableOverflowed, 64, 0},
 		{ledger.TableDamaged, 1, 4}, {ledger.TableDamaged, 20, 80}, {ledger.TableShort, 22, 0},
+		{ledger.TableMuted, 1, 48}, {ledger.TableMuted, 2, 0},
 	} {
 		var history tableHistory
 		var alarmHeight uint64

@@ -132,7 +132,7 @@ func (r *roundRecord) decomposeSum(group uint8, setupContext ledger.Hash, cells 
 			if len(cells) != round.GetGeometry().TableSize() {
 				continue
 			}
-			for _, sent := range accepted {
+			for _, sent := range listSummed(accepted) {
 				tables = append(tables, sent.writes[group])
 			}
 			remainder := sumTables(tables...)

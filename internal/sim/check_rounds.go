@@ -146,10 +146,36 @@ func listOnePerMember(submissions []*sentSubmission) [][]*sentSubmission {
 	return [][]*sentSubmission{submissions}
 }
 
+// countUnmuted returns the size of the anonymity set of accepted.
+func countUnmuted(accepted []*sentSubmission) (count int) {
+	for _, sent := range accepted {
+		if !sent.isMuted {
+			count++
+		}
+	}
+	return count
+}
+
+// listSummed returns the submissions of accepted that a sum may cover: all, or none if they are too few to hide an author.
+func listSummed(accepted []*sentSubmission) []*sentSubmission {
+	if rosterSize := accepted[0].round.Configuration.CountActiveMembers(); 2*len(accepted) > rosterSize && 2*countUnmuted(accepted) <= rosterSize {
+		return nil
+	}
+	return accepted
+}
+
+// hasCountsOf reports whether the participant count and the muting of candidate are those of accepted.
+func hasCountsOf(candidate *protocol.Candidate, accepted []*sentSubmission) bool {
+	if listSummed(accepted) == nil {
+		return candidate.Table == ledger.TableMuted && int(candidate.ParticipantCount) == len(accepted)
+	}
+	return candidate.Table != ledger.TableMuted && int(candidate.ParticipantCount) == countUnmuted(accepted)
+}
+
 // countFreeSlots returns the number of decoys that fill the table of accepted. It is negative after an overflow.
 func countFreeSlots(accepted []*sentSubmission) int {
 	count := accepted[0].round.Configuration.Parameters.GetAttemptCount()
-	for _, sent := range accepted {
+	for _, sent := range listSummed(accepted) {
 		count -= sent.attemptCount
 	}
 	return count
@@ -212,7 +238,7 @@ func (c *roundChecker) findCandidateSet(candidate *protocol.Candidate) []*sentSu
 	record := c.getRound(candidate.Round)
 	if candidate.Table == ledger.TableOverflowed {
 		for _, accepted := range record.listAcceptedSets() {
-			if len(accepted) == int(candidate.ParticipantCount) && countFreeSlots(accepted) < 0 && len(candidate.Ciphertexts) == 0 {
+			if hasCountsOf(candidate, accepted) && countFreeSlots(accepted) < 0 && len(candidate.Ciphertexts) == 0 {
 				return accepted
 			}
 		}
@@ -226,7 +252,7 @@ func (c *roundChecker) findCandidateSet(candidate *protocol.Candidate) []*sentSu
 		decoded := accepted[0].round.GetFormat().Decode(sumTables(exchange.sums[0].cells, exchange.sums[1].cells, exchange.sums[2].cells))
 		hasSameKeys := accepted[0].keys == attempt.ComputeDigest(accepted[0].round.GetID(), attempt.ListPublicKeys(candidate.Keys))
 		slices.SortFunc(decoded.Attempts, func(a, b attempt.Attempt) int { return bytes.Compare(a[:], b[:]) })
-		if int(candidate.ParticipantCount) == len(accepted) && hasSameKeys && slices.EqualFunc(decoded.Attempts, slices.SortedFunc(slices.Values(candidate.Ciphertexts), bytes.Compare),
+		if hasCountsOf(candidate, accepted) && hasSameKeys && slices.EqualFunc(decoded.Attempts, slices.SortedFunc(slices.Values(candidate.Ciphertexts), bytes.Compare),
 			func(a attempt.Attempt, b []byte) bool { return bytes.Equal(a[:], b) }) {
 			c.sim.countEventIf(decoded.UndecodedCellCount > 0, "round/collision")
 			return accepted

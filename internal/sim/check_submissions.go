@@ -32,6 +32,7 @@ type sentSubmission struct {
 	writes      [ledger.GroupCount][]byte
 	countShares [ledger.GroupCount]count.Sum
 	keys        attempt.Digest
+	isMuted     bool
 	// attemptCount is set once all groups have their late parts.
 	attemptCount int
 	isSummed     [ledger.GroupCount]bool
@@ -60,7 +61,9 @@ func (c *roundChecker) checkPart(p *process, group uint8, kind node.Kind, frame 
 		err = c.addEarlyPart(p, group, round, part)
 	} else {
 		s.checkRoundOrder(p, group, round.Configuration, header.Round)
-		err = c.addLatePart(p, group, round, part)
+		if err = c.addLatePart(p, group, round, part); err == nil {
+			p.submission.isMuted = header.IsMuted
+		}
 	}
 	if err != nil {
 		s.reportViolation(PropertyTraffic, "%s sent group %d an invalid part of %d bytes for round %d: %v", p.machine.name, group, len(part), header.Round, err)

@@ -164,7 +164,7 @@ func (c *coalition) computeItems(id lockstep.SubmissionID, group uint8, parts di
 		return nil
 	}
 	items, _ := collection.Close(c.GetAttemptContext(id.Round).GetDigest())
-	return []protocol.AuditItem{protocol.AuditItem(items[0])}
+	return []protocol.AuditItem{{Member: items[0].Member, Digest: items[0].Digest, Tag: items[0].Tag}}
 }
 
 // findTargetIndex returns the index of the target's item, or -1. list may be nil.

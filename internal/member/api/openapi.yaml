@@ -961,7 +961,7 @@ components:
         hash: {$ref: "#/components/schemas/Hash"}
         previous_hash: {$ref: "#/components/schemas/Hash"}
         participant_count: {$ref: "#/components/schemas/Unsigned"}
-        table: {type: string, enum: [decoded, overflowed, damaged, short, absent]}
+        table: {type: string, enum: [decoded, overflowed, damaged, short, absent, muted]}
         entry_count: {$ref: "#/components/schemas/Unsigned"}
         entries:
           type: array

@@ -129,7 +129,8 @@ func (f *headerFollower) advance(state *chainState) (hasAdvanced bool) {
 		index := slices.IndexFunc(candidates, func(next *ledger.Summary) bool {
 			header := &next.Header
 			isSuccessor := height == state.tip.Height || header.PreviousHash == headers.latest[0].hash
-			if !isSuccessor || header.Round != headers.schedule.FindNextRound(round) || header.Table != ledger.TableDecoded || header.HasChange() {
+			isSpoiled := header.Table != ledger.TableDecoded && header.Table != ledger.TableMuted
+			if !isSuccessor || header.Round != headers.schedule.FindNextRound(round) || isSpoiled || header.HasChange() {
 				return false
 			}
 			return isCertified(state, next)

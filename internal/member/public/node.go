@@ -64,8 +64,9 @@ type Node struct {
 	// fetcher gets the blocks above the tip, and backfiller those below it.
 	fetcher    *catchup.Fetcher
 	backfiller *gapFetcher
-	// viewMutex keeps an older view from replacing a newer one.
+	// viewMutex keeps an older view from replacing a newer one, and guards readiness.
 	viewMutex sync.Mutex
+	readiness writerReadiness
 	// ledgerMutex serializes ProcessLedger and Close.
 	ledgerMutex sync.Mutex
 
@@ -128,7 +129,10 @@ func Open(options Options) (*Node, error) {
 func (n *Node) publishView() {
 	n.viewMutex.Lock()
 	defer n.viewMutex.Unlock()
-	n.options.Mailbox.PublishView(n.buildView(n.chain.getState(), n.links.state.Load()))
+	state := n.chain.getState()
+	view := n.buildView(state, n.links.state.Load())
+	n.readiness.observeView(&view, n.links.headers.getHeaders(state), n.options.Host.Now())
+	n.options.Mailbox.PublishView(view)
 	n.options.OnChange()
 }
 

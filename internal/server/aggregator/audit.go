@@ -17,6 +17,10 @@ type auditResult struct {
 	// them. Honest members' digests are random, so no author can predict it.
 	acceptedHash  ledger.Hash
 	acceptedCount int
+	// mutedCount of the accepted members could not write, and so hide no author.
+	mutedCount int
+	// isMuted means that the others are too few. The table then gets only decoys: members need blocks to pass their barriers.
+	isMuted bool
 	// members has an element for each member of the roster.
 	members []acceptance
 	// keys are those of the bundles. listDigests has one element for each list that names them,
@@ -83,11 +87,11 @@ func (r *auditResult) indexBundle(bundle *protocol.AuditBundle, group uint8, dig
 func findSubmission(listings [ledger.GroupCount][]listing) ([ledger.GroupCount]listing, bool) {
 	for _, a := range listings[0] {
 		for _, b := range listings[1] {
-			if a.Digest != b.Digest {
+			if a.Digest != b.Digest || a.IsMuted != b.IsMuted {
 				continue
 			}
 			for _, c := range listings[2] {
-				if dpf.CheckAudit([3][32]byte{a.Digest, b.Digest, c.Digest}, [3][16]byte{a.Tag, b.Tag, c.Tag}) {
+				if a.IsMuted == c.IsMuted && dpf.CheckAudit([3][32]byte{a.Digest, b.Digest, c.Digest}, [3][16]byte{a.Tag, b.Tag, c.Tag}) {
 					return [ledger.GroupCount]listing{a, b, c}, true
 				}
 			}
@@ -118,7 +122,9 @@ func computeAudit(round attempt.Round, bundles [ledger.GroupCount]*protocol.Audi
 		}
 		accepted := &result.members[member]
 		accepted.isAccepted = true
-		result.acceptedCount++
+		if result.acceptedCount++; passing[0].IsMuted {
+			result.mutedCount++
+		}
 		for group, item := range passing {
 			*item.outcome, accepted.workers[group] = byte(protocol.OutcomeAccepted), item.worker
 			result.listedCounts[group]++

@@ -136,6 +136,7 @@ func (a *Aggregator) sendVerdicts(r *round, bundles [ledger.GroupCount]*protocol
 	r.audit = computeAudit(a.getRoundID(r.number), bundles, len(a.Configuration.Members))
 	switch {
 	case r.audit.acceptedCount >= a.Configuration.MinParticipants():
+		r.audit.isMuted = r.audit.acceptedCount-r.audit.mutedCount < a.Configuration.MinParticipants()
 	case r.audit.hasOtherKeys:
 		r.setVoid(telemetry.VoidDifferentKeys, telemetry.UnknownGroup)
 	default:

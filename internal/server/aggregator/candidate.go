@@ -28,6 +28,11 @@ func (a *Aggregator) sendEndorsement(r *round, result *combine.Result) {
 	candidate := &protocol.Candidate{
 		Round: r.number, ParticipantCount: uint32(r.audit.acceptedCount), Table: state, Aggregators: r.committee, Ciphertexts: ciphertexts, Keys: r.audit.keys,
 	}
+	if r.audit.isMuted {
+		candidate.Table = ledger.TableMuted
+	} else {
+		candidate.ParticipantCount -= uint32(r.audit.mutedCount)
+	}
 	for group, index := range r.committee {
 		lists := r.bundles[ledger.ServerID{Group: uint8(group), Index: index}].Lists
 		for _, list := range lists {

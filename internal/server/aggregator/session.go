@@ -97,7 +97,9 @@ func (a *Aggregator) HandleCountSum(sender ledger.ServerID, sum *protocol.CountS
 	if r == nil || r.audit == nil || sum.AcceptedHash != r.audit.acceptedHash || !removeServer(&r.missingCounts, sender) {
 		return
 	}
-	r.countSum.Merge(&sum.Sum)
+	if !r.audit.isMuted {
+		r.countSum.Merge(&sum.Sum)
+	}
 	sum.Sum = count.Sum{}
 	if len(r.missingCounts) == 0 {
 		a.stepSession(r, r.committee, func(s *combine.Session) error {

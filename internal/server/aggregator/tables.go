@@ -45,8 +45,10 @@ func (a *Aggregator) HandleWorkerTable(sender ledger.ServerID, part *protocol.Wo
 	}
 	table, err := r.tables.Add(sender, part, a.Clock.Now())
 	if table != nil {
-		r.tables = nil
 		a.Recorder.RecordStage(telemetry.StageReduce, a.Configuration, r.number)
+		if r.tables = nil; r.audit.isMuted {
+			clear(table)
+		}
 		a.stepSession(r, r.committee, func(s *combine.Session) error { return s.SetTable(table) })
 		if r.failure != "" {
 			clear(table) // A session that had failed earlier has not taken it.

@@ -94,7 +94,7 @@ func (s *Session) admitPart(kind node.Kind, header protocol.SubmissionHeader) (t
 		return nil, 0, nil
 	}
 	r := w.getRound(header.Round)
-	if !r.admitPart(kind, s.member, header.Height, now) {
+	if !r.admitPart(kind, s.member, header, now) {
 		return nil, 0, nil
 	}
 	if kind == protocol.KindLatePart {
@@ -105,13 +105,13 @@ func (s *Session) admitPart(kind node.Kind, header protocol.SubmissionHeader) (t
 }
 
 // admitPart reports whether member may add a part of kind to r. It may add each once.
-func (r *round) admitPart(kind node.Kind, member uint32, height uint64, now time.Time) bool {
+func (r *round) admitPart(kind node.Kind, member uint32, header protocol.SubmissionHeader, now time.Time) bool {
 	state, isKnown := r.members[member]
 	switch {
 	case kind == protocol.KindEarlyPart && !isKnown:
 		r.earlyPartTime = now
 	case kind == protocol.KindLatePart && isKnown && !state.hasLatePart:
-		state.hasLatePart, state.height = true, height
+		state.hasLatePart, state.height, state.isMuted = true, header.Height, header.IsMuted
 	default:
 		return false
 	}

@@ -148,7 +148,7 @@ func (w *Worker) buildAuditList(number uint64, r *round) {
 		if state := r.members[item.Member]; state.height <= max(w.height, w.witnessedHeight) {
 			state.isListed = true
 			r.members[item.Member] = state
-			r.list.AppendItem(protocol.AuditItem(item))
+			r.list.AppendItem(protocol.AuditItem{Member: item.Member, Digest: item.Digest, Tag: item.Tag, IsMuted: state.isMuted})
 			r.list.WitnessedHeight = max(r.list.WitnessedHeight, state.height)
 		}
 	}

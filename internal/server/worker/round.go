@@ -45,8 +45,9 @@ type round struct {
 }
 
 type memberState struct {
-	// height is the member's verified tip at its late part.
-	height uint64
+	// height and isMuted are from the header of the member's late part.
+	height  uint64
+	isMuted bool
 	// hasArrived follows hasLatePart once the collection has that part.
 	hasLatePart, hasArrived, isListed bool
 	// outcome is valid if isListed is true.

@@ -54,7 +54,7 @@ func (c *checker) checkPadding() {
 		switch block.Table {
 		case ledger.TableOverflowed.String(), ledger.TableAbsent.String():
 			isValid = len(block.Entries) == 0
-		case ledger.TableDecoded.String(), ledger.TableDamaged.String():
+		case ledger.TableDecoded.String(), ledger.TableDamaged.String(), ledger.TableMuted.String():
 			isValid, missingCounts[p] = missingCount == 0 || missingCount >= 2, append(missingCounts[p], missingCount)
 		}
 		if !isValid {

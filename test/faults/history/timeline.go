@@ -34,7 +34,7 @@ type step struct {
 	// isBarred reports a block of the attempt window after an absence, which carries no entry of the member.
 	// mayBeBarred also reports it where the history cannot show whether the member was absent.
 	isBarred, mayBeBarred bool
-	// hasTable is false for an overflowed, damaged or absent table.
+	// hasTable is false for an overflowed, damaged, absent or muted table.
 	hasTable bool
 	// mayAllowRetries reports an accepted share in a table that was neither decoded nor empty. Its time counts as carried.
 	mayAllowRetries bool
@@ -125,8 +125,9 @@ func (t *timeline) loadSteps(entryCounts map[memberRound]int) {
 		entryCount := entryCounts[memberRound{t.node, round}]
 		t.steps = append(t.steps, step{
 			height: height, round: int(round), isAccepted: isAccepted[round] || entryCount > 0, isUnsampled: int(round) > lastRound,
-			mayAllowRetries: (isAccepted[round] || entryCount > 0) && t.blocks[height].Table != ledger.TableDecoded.String() && len(t.blocks[height].Entries) > 0,
-			hasTable:        t.blocks[height].Table == ledger.TableDecoded.String(), entryCount: entryCount, deliveryRound: cmp.Or(deliveryRounds[height], math.MaxInt),
+			mayAllowRetries: (isAccepted[round] || entryCount > 0) && t.blocks[height].Table != ledger.TableDecoded.String() &&
+				t.blocks[height].Table != ledger.TableMuted.String() && len(t.blocks[height].Entries) > 0,
+			hasTable: t.blocks[height].Table == ledger.TableDecoded.String(), entryCount: entryCount, deliveryRound: cmp.Or(deliveryRounds[height], math.MaxInt),
 		})
 	}
 }
