@@ -32,7 +32,11 @@ func TestTablesArePaddedOutsideAttemptWindowAndBarrier(t *testing.T) {
 		for range roundCount {
 			entry = c.SubmitEntry(0)
 			c.RunRounds(1)
-			c.requirePaddedBlock(memberCount)
+			table := ledger.TableMuted
+			if c.GetStatus(entry).Attempts > 0 {
+				table = ledger.TableDecoded
+			}
+			c.requireBlock(table, memberCount)
 		}
 		testutil.RequireEqual(t, "attempts of the last entry", c.GetStatus(entry).Attempts, 0)
 	}

@@ -317,9 +317,14 @@ func hasEntryCount(header ledger.Header, expectedCount uint32) bool {
 // requirePaddedBlock checks that the latest round has a block with the fixed number of entries.
 func (c *coalition) requirePaddedBlock(participantCount int) {
 	c.t.Helper()
-	if h := c.ReadLatestBlock().Header; h.Round != c.GetRound() || h.Table != ledger.TableDecoded || int(h.ParticipantCount) != participantCount ||
+	c.requireBlock(ledger.TableDecoded, participantCount)
+}
+
+func (c *coalition) requireBlock(table ledger.TableState, participantCount int) {
+	c.t.Helper()
+	if h := c.ReadLatestBlock().Header; h.Round != c.GetRound() || h.Table != table || int(h.ParticipantCount) != participantCount ||
 		!hasEntryCount(h, attemptCount) {
-		c.t.Fatalf("header is %+v, expected round %d, %d participants and %d entries", h, c.GetRound(), participantCount, attemptCount)
+		c.t.Fatalf("header is %+v, expected round %d, table %s, %d participants and %d entries", h, c.GetRound(), table, participantCount, attemptCount)
 	}
 }
 

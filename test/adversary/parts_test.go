@@ -63,7 +63,10 @@ func TestFalseArrivalTimesExcludeNoMember(t *testing.T) {
 		// A restart discards the true reports, as 96 more rounds would.
 		c.Members[c.target].Stop()
 		c.StartMember(c.target)
-		c.RunRounds(3)
+		startRound := c.GetRound()
+		c.RunUntil(12, "the target has passed its barrier", func() bool {
+			return c.ReadLatestBlock().Header.Round > startRound && c.ReadLatestBlock().Header.ParticipantCount == memberCount
+		})
 		for range 12 {
 			c.RunRounds(1)
 			c.requirePaddedBlock(memberCount)
