@@ -10,7 +10,7 @@ Three findings have a deterministic in-process test. No process test, simulator 
 
 ## Findings
 
-The first is fixed, and the others are [known issues](../docs/known-issues.md).
+The first is fixed, and [the second](bugs/entry-of-a-replaced-round.md). The others are [known issues](../docs/known-issues.md).
 
 **1. One lost disk lets a succession replace a saved block.** `certify` refuses a replica without a consensus state. But start-up recovery writes a state, with `HasLostDisk` and without the signed block, and that replica
 then certifies. With the group's third replica, which never signed the block, it is a majority. The other group takes that as proof that the block has no certificate, and gives it up, although its own disks are intact.

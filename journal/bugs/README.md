@@ -156,6 +156,7 @@ Each page has the finder, the symptom, the cause, the fix, the test and the cost
 - [A transient disk error made a member refuse new idempotency keys](transient-index-errors.md)
 - [A value that was split in every row was saved shifted](csv-split-value-in-every-row.md)
 - [A worker's admin address gave the genesis as the current configuration](worker-as-admin.md)
+- [An entry of a replaced round named its author](entry-of-a-replaced-round.md)
 - [API calls timed out while no private process could start](private-process-refusal.md)
 - [Absent members counted as connected after a change](presence-after-change.md)
 - [After a power loss, a cut-off member refused its saved data](archive-ahead-of-ledger.md)

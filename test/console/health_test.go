@@ -71,7 +71,7 @@ func testAlarmTexts(f *fixture) {
 
 func testReasonTexts(f *fixture) {
 	const detail = "Technical detail"
-	failureReasons := []string{"author_revoked", "branch_discarded", "key_file_replaced", "ledger_pruned", "recipient_revoked"}
+	failureReasons := []string{"author_revoked", "branch_discarded", "key_file_replaced", "ledger_pruned", "recipient_revoked", "round_replaced"}
 	var records []client.Record
 	for _, reason := range f.findConstants(`\bReason\w+ +Reason = "(\w+)"`, 10) {
 		record := client.Record{Direction: client.DirectionSent, State: client.StateQueued, Reason: reason, Detail: detail}

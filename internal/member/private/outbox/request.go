@@ -192,6 +192,8 @@ type Progress struct {
 	// it, except by the releases that went on to send such a record, since recipients drop a repetition.
 	MayBeSaved    bool `cbor:"10,keyasint,omitzero"`
 	MustNotBeSent bool `cbor:"11,keyasint,omitzero"`
+	// MayBeExposed means that servers may have decrypted the request's entry in a round that is not in the chain.
+	MayBeExposed bool `cbor:"12,keyasint,omitzero"`
 }
 
 // MarkCertified completes the request with the entry entryID.

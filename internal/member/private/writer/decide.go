@@ -130,6 +130,8 @@ func (d *decider) decideRequest(r *request) (decision, error) {
 		}
 	case isRevoked:
 		result.fail(ReasonAuthorRevoked, "this member was revoked before the submission was sent")
+	case progress.MayBeExposed:
+		result.fail(ReasonRoundReplaced, roundReplacedDetail)
 	default:
 		result.next = stageReady
 		err = d.prepareRecord(&result, view.Tip.Configuration)

@@ -116,6 +116,9 @@ func (s *sender) recoverBlock(height uint64) error {
 	if err != nil {
 		return err
 	}
+	if block.Change != nil && block.Change.LastHash != (ledger.Hash{}) {
+		s.markReplacedAttempts(&block.Header)
+	}
 	for _, candidate := range block.Entries {
 		if s.keys.isOwnTombstone(candidate) {
 			if id := candidate.ID(); !s.tombstoneIDs[shortID(id[:])] {

@@ -56,6 +56,7 @@ const (
 	ReasonLedgerPruned     Reason = "ledger_pruned"
 	ReasonKeyFileReplaced  Reason = "key_file_replaced"
 	ReasonBranchDiscarded  Reason = "branch_discarded"
+	ReasonRoundReplaced    Reason = "round_replaced"
 )
 
 var waitingDetails = map[Reason]string{
