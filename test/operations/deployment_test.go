@@ -79,6 +79,8 @@ type deployment struct {
 	workloads  map[string]*workload
 	// sequence is the number of saved configuration changes.
 	sequence uint64
+	// hasSuccession means that a succession may have replaced rounds.
+	hasSuccession bool
 }
 
 // startDeployment runs the genesis ceremony and starts all nodes.

@@ -84,6 +84,7 @@ func TestSuccession(t *testing.T) {
 	d.killNodes(slices.Concat(lost, survivors)...)
 	hashes := d.certifySuccession(survivors[1:]) // east-1 has neither the setting nor the fence.
 	testutil.RequireEqual(t, "count of accepted blocks", len(hashes), 2)
+	d.hasSuccession = true
 
 	// The lost group returns, and finds the others bound to the succession, even without the file of their promise.
 	for _, name := range survivors[1:] {

@@ -105,6 +105,9 @@ func (d *deployment) checkLedger() {
 		entryCount += w.acceptedCount
 		for index := range w.acceptedCount {
 			submission := w.buildSubmission(index)
+			if d.hasSuccession && d.isReplaced(w.member, submission) {
+				continue
+			}
 			expected[submission.OrderingKey] = append(expected[submission.OrderingKey], string(submission.Payload))
 		}
 	}
@@ -125,6 +128,17 @@ func (d *deployment) checkLedger() {
 		}
 	}
 	d.Logf("checked %d entries in %d blocks", entryCount, d.getHeight())
+}
+
+// isReplaced reports whether a succession has made an accepted submission fail. The ledger must then lack it.
+func (d *deployment) isReplaced(member *node, submission client.Submission) bool {
+	d.Helper()
+	var status client.EntryStatus
+	d.waitUntil(func() (err error) {
+		status, err = member.client.Submit(d.Context(), submission)
+		return err
+	})
+	return status.State == client.StateFailed && status.Reason == "round_replaced"
 }
 
 // listPayloads returns the payloads of the whole ledger in order.
