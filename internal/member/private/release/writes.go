@@ -20,6 +20,15 @@ func (r *Rule) DivideWrites(writeCount, singleCount, listCount int) (sentSingleC
 	return sentSingleCount, min(listCount, writeCount-sentSingleCount, r.getLatest().listWriteCount)
 }
 
+// LimitStreamWrites returns how many of writeCount usable writes a member's lists and documents may use together. A recipient
+// counts their entries in each block, so it sees the author's other writes only beyond the remainder.
+func LimitStreamWrites(writeCount int) int {
+	if writeCount < minSharedWriteCount {
+		return writeCount
+	}
+	return writeCount - max(1, writeCount/8)
+}
+
 // countListWrites returns the room of a list beside rosterTime of single entries. It can exceed the allowance.
 func (r *Rule) countListWrites(rosterTime Position) int {
 	roundCount := rosterTime.toRounds()

@@ -96,6 +96,20 @@ func TestListIsSplitIntoOneStreamForEachShipper(t *testing.T) {
 	}
 }
 
+func TestOnlyTheShortStreamsOfASplitListUseAllWrites(t *testing.T) {
+	t.Parallel()
+	const eventCount, shipperCount = 400, 40
+	h := newPortHarness(t, shipperCount)
+	h.submitAll(newPortList(eventCount, shipperCount)...)
+	var entryCounts []int
+	for h.writer.GetQueuedCount() > 0 {
+		entryCounts = append(entryCounts, h.runRounds(1))
+	}
+	if entryCounts[0] != ledger.DefaultWriteCount-1 || entryCounts[len(entryCounts)-3] != ledger.DefaultWriteCount {
+		t.Errorf("the rounds have %v entries, expected 7 in the shared stream and 8 in the shippers' streams", entryCounts)
+	}
+}
+
 func TestRecordWithItsOwnKeyPassesAList(t *testing.T) {
 	t.Parallel()
 	h := newPortHarness(t, 20)

@@ -3,6 +3,8 @@ package writer
 import (
 	"cmp"
 	"slices"
+
+	"meridian.example/meridian/internal/member/private/release"
 )
 
 // maxTombstoneCount limits the tombstones of one round.
@@ -56,6 +58,21 @@ func (p *planner) selectPriority(level priority, maxCount int) error {
 	return nil
 }
 
+// countVisibleEntries returns the most of entries that one member can read.
+func countVisibleEntries(entries []entry) int {
+	publicCount, maxCount, counts := 0, 0, map[string]int{}
+	for _, e := range entries {
+		if len(e.pack.recipients) == 0 {
+			publicCount++
+		}
+		for _, name := range e.pack.recipients {
+			counts[name]++
+			maxCount = max(maxCount, counts[name])
+		}
+	}
+	return publicCount + maxCount
+}
+
 // selectEntries returns the entries for writeCount writes. A tombstone precedes the batches, since a
 // cancellation survives a lost disk only once it is saved.
 func (p *planner) selectEntries(writeCount int) ([]entry, error) {
@@ -75,9 +92,14 @@ func (p *planner) selectEntries(writeCount int) ([]entry, error) {
 	if sharedCount > 0 {
 		_, sharedCount = p.rule.DivideWrites(writeCount, singleCount, writeCount)
 	}
-	selectPriority(priorityBatch, sharedCount-tombstoneCount)
+	streamCount := release.LimitStreamWrites(writeCount)
+	selectPriority(priorityBatch, min(sharedCount-tombstoneCount, streamCount))
+	// A recipient counts only its own entries, so the short streams of a split list may use all writes.
+	if countVisibleEntries(p.selected[priorityBatch])+writeCount-streamCount <= streamCount {
+		selectPriority(priorityBatch, sharedCount-tombstoneCount)
+	}
 	shared := slices.Concat(p.selected[priorityTombstone], p.selected[priorityBatch])
 	_, listCount := p.rule.DivideWrites(writeCount, singleCount, writeCount)
-	transferred, transferErr := p.selectTransfers(min(listCount, writeCount-singleCount) - len(shared))
+	transferred, transferErr := p.selectTransfers(min(min(listCount, writeCount-singleCount)-len(shared), streamCount-len(p.selected[priorityBatch])))
 	return slices.Concat(p.selected[prioritySingle], shared[:min(len(shared), sharedCount)], transferred), cmp.Or(err, transferErr)
 }

@@ -3,6 +3,7 @@ package writer
 import (
 	"math"
 
+	"meridian.example/meridian/internal/member/private/release"
 	"meridian.example/meridian/ledger"
 )
 
@@ -37,13 +38,12 @@ func (l *transferLimit) observeHeader(header *ledger.Header) {
 	}
 }
 
-// getWriteCount returns how many of a member's writeCount writes its short or its long transfers may use. A
-// recipient counts the entries of each block, so it sees the author's other writes only beyond the remainder.
+// getWriteCount returns how many of a member's writeCount writes its short or its long transfers may use.
 func (l *transferLimit) getWriteCount(writeCount int, isLong bool) int {
 	if isLong {
 		return max((writeCount+1)/2>>l.halvingCount, 1)
 	}
-	return max(min(writeCount-writeCount/8, writeCount>>l.halvingCount), 1)
+	return max(min(release.LimitStreamWrites(writeCount), writeCount>>l.halvingCount), 1)
 }
 
 // singleLoad is a moving average of the writes of single submissions in a round. Only estimates use it.

@@ -129,6 +129,47 @@ func TestRecipientOfADocumentDoesNotSeeOneOtherWriteARound(t *testing.T) {
 	}
 }
 
+func TestRecipientOfAListDoesNotSeeOneOtherWriteARound(t *testing.T) {
+	for _, hasDocument := range []bool{false, true} {
+		h := newArchiveHarness(t)
+		var records []SubmissionInput
+		for index := range 100 {
+			input, content := newDocument(fmt.Sprint(index), 600)
+			records = append(records, SubmissionInput{Recipients: input.Recipients, Body: content, IdempotencyKey: input.IdempotencyKey})
+		}
+		h.submitAll(records...)
+		if hasDocument {
+			h.submitDocument(newDocument("bill.pdf", document.ChunkSize))
+		}
+		for index := range 6 {
+			if index%2 == 1 {
+				live := newRecord(fmt.Sprint("live ", index), "member-2")
+				live.OrderingKey = "live" // The harness orders all records without a key.
+				h.submitAll(live)
+			}
+			testutil.RequireEqual(t, fmt.Sprintf("entries for member-1 in round %d, hasDocument = %t", index, hasDocument), h.runRounds(1)-index%2, ledger.DefaultWriteCount-1)
+		}
+	}
+}
+
+func TestKnownIssueRecipientOfAListSeesASecondOtherWrite(t *testing.T) {
+	h := newArchiveHarness(t)
+	var records []SubmissionInput
+	for index := range 100 {
+		records = append(records, newIncompressibleRecord(byte(index), 600))
+	}
+	h.submitAll(records...)
+	idleCount := h.runRounds(1)
+	h.submitEntry("first", "a")
+	h.submitEntry("second", "b")
+	errVisible := errors.New("the list has fewer entries in a round with two other writes")
+	var result error
+	if h.runRounds(1)-2 < idleCount {
+		result = errVisible
+	}
+	testutil.ExpectFailure(t, errVisible, result)
+}
+
 func TestOrderingKeyMakesRecordsWaitForADocument(t *testing.T) {
 	h := newArchiveHarness(t)
 	input, content := newDocument("bill.pdf", 20_000)
