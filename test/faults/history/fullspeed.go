@@ -38,7 +38,8 @@ func (t *timeline) checkFullSpeedRelease(backlogSteps []backlogStep) {
 	var shortfalls []int // case numbers
 	tombstoneCounts := t.listTombstoneCounts()
 	for index, s := range t.steps {
-		expected := min(readyCounts[index].singleCount+min(readyCounts[index].batchCount, batchLimits[index]), t.getAllowance(s.height))
+		allowance := t.getAllowance(s.height)
+		expected := min(readyCounts[index].singleCount+min(readyCounts[index].batchCount, batchLimits[index], getListAllowance(allowance)), allowance)
 		if expected == 0 || !t.isSteady(index) {
 			continue
 		}
@@ -54,6 +55,14 @@ func (t *timeline) checkFullSpeedRelease(backlogSteps []backlogStep) {
 				t.node, maxShortfallCount, s.round, s.entryCount, expected)
 		}
 	}
+}
+
+// getListAllowance returns the part of allowance that lists may use. From 4 writes on they leave an eighth, and at least one.
+func getListAllowance(allowance int) int {
+	if allowance < 4 {
+		return allowance
+	}
+	return allowance - max(1, allowance/8)
 }
 
 // getCancellationRound returns the round in which r was first reported cancelled, or 0.

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/ledger"
 )
 
 // addCancellation adds a request that precedes all others, and is reported cancelled in round.
@@ -52,7 +53,7 @@ func TestOverheldCountsEachTombstoneOnce(t *testing.T) {
 		c := releaseModel{lastRound: modelOutageRound + 19}.generateHistory(modelGenesis)
 		member := c.listTimelines(c.checkAllowances())[0]
 		for index := range blockCount {
-			member.steps[member.findStepAfter(firstRound-1)+index].entryCount -= test.unusedCount
+			member.steps[member.findStepAfter(firstRound-1)+index].entryCount = getListAllowance(ledger.DefaultWriteCount) - test.unusedCount
 		}
 		for range test.cancellationCount {
 			member.addCancellation("", test.cancellationRound)

@@ -65,8 +65,8 @@ type releaseModel struct {
 	unbarredCount int
 	// creditsBarrier releases time in the rounds of barredCount.
 	creditsBarrier bool
-	// throttlesBatches limits batches to one write even when the roster has no backlog.
-	throttlesBatches bool
+	// maxBatchWriteCount, unless 0, limits the writes of batches even when the roster has no backlog.
+	maxBatchWriteCount int
 	// Entries that arrive from firstDelayedRound on wait for delayRounds rounds after their release.
 	firstDelayedRound, delayRounds int
 }
@@ -105,9 +105,7 @@ func (m releaseModel) takeEntries(rule *release.Rule, queue []modelEntry, rounds
 		extraCount = ledger.DefaultWriteCount
 	}
 	_, batchLimit := rule.DivideWrites(ledger.DefaultWriteCount, 0, ledger.DefaultWriteCount)
-	if m.throttlesBatches {
-		batchLimit = 1
-	}
+	batchLimit = min(batchLimit, cmp.Or(m.maxBatchWriteCount, release.LimitStreamWrites(ledger.DefaultWriteCount)))
 	for index, entry := range queue {
 		isReleased := entry.isBatch && rule.IsListReleased(entry.position) || (!entry.isBatch || entry.isListHead) && rule.IsReleased(entry.position)
 		if len(sent) == ledger.DefaultWriteCount || entry.isBatch && batchLimit == 0 || index >= extraCount && index != extraIndex && !isReleased {
@@ -337,12 +335,20 @@ func TestTruncatedHistoryViolatesNoReleaseRule(t *testing.T) {
 }
 
 func TestBatchesOfLargeRosterAreLimitedOnlyWhileItDrains(t *testing.T) {
-	for _, isThrottled := range []bool{false, true} {
+	for _, writeCount := range []int{0, 1} {
 		for _, missedCount := range []int{0, 5, 30} {
-			report := releaseModel{missedCount: missedCount, isPause: true, throttlesBatches: isThrottled}.checkHistory(largeGenesis)
-			if count := report.ViolationCounts[RuleOverheld]; (count > 0) != isThrottled {
-				t.Errorf("a pause of %d rounds with throttlesBatches = %t has %d violations of %q", missedCount, isThrottled, count, RuleOverheld)
+			report := releaseModel{missedCount: missedCount, isPause: true, maxBatchWriteCount: writeCount}.checkHistory(largeGenesis)
+			if count := report.ViolationCounts[RuleOverheld]; (count > 0) != (writeCount > 0) {
+				t.Errorf("a pause of %d rounds with maxBatchWriteCount = %d has %d violations of %q", missedCount, writeCount, count, RuleOverheld)
 			}
+		}
+	}
+}
+
+func TestListMayLeaveOnlyOneWriteUnused(t *testing.T) {
+	for writeCount, isViolation := range map[int]bool{ledger.DefaultWriteCount - 1: false, ledger.DefaultWriteCount - 2: true} {
+		if count := (releaseModel{maxBatchWriteCount: writeCount}).checkHistory(modelGenesis).ViolationCounts[RuleOverheld]; (count > 0) != isViolation {
+			t.Errorf("maxBatchWriteCount = %d has %d violations of %q", writeCount, count, RuleOverheld)
 		}
 	}
 }
