@@ -29,6 +29,8 @@ and later pages can replace it. [docs/](../docs) describes the product. All revi
 - [Attempts for which every string is valid](uniform-attempts.md)
 - [Joint decoys and the aggregators' session](joint-decoys.md)
 - [The release rule, and the size of a table](fifo-release.md)
+- [Members that cannot write](muted-members.md)
+- [What a recipient sees of the author's other writes](allowance-leak.md)
 
 ## Cryptography
 

@@ -49,6 +49,14 @@ normal rate, six lists met a limit that was computed for three: overflows in 7 o
 except after a long exclusion of 45%: the two sets of members catch up on different times, and the AUC was 0.571 ± 0.033. Lists now catch up at 1.3 instead of 1.6 rounds a round.
 A short list should not wait minutes for that time, so the first 8 entries of a round's lists are also released like single ones.
 
+### Repeating a table above the margin
+
+`test/countleak/repetition_test.go` runs the search itself, from overflow bits alone. At gap 2 the rule takes the oldest time, so a group that voids every round with attempts gets the same three tables
+after each empty block. It steers its members' claims to the threshold, with and without the suspect. Over 600 tables, the AUC of "the suspect has an entry here" is 0.500 with 4 colluders, 0.504 with 5, 0.516 with 6,
+0.578 with 7, 0.695 with 8, and 0.86 to 0.88 from 10 on. So the leak is not exact, as the reviews said: the members' own decoys blur each bit, and after 300 held rounds the rule mixes in new time.
+
+A smaller span after several lost rounds would only move the threshold, to about 12 colluders (calculated), and slow every recovery. I did not build it.
+
 ## Who is behind
 
 Lists must yield while other members drain, and not while only their own member does, or a far member's list would crawl after each missed round. So the rule
