@@ -39,6 +39,24 @@ func (t *timeline) markPossibleBarriers() {
 	}
 }
 
+// markStartBarriers sets step.mayBeBarred until a new process is writable. It waits for the leases of its
+// predecessor, which end an attempt window after the height that the workers confirm to it.
+func (t *timeline) markStartBarriers() {
+	previousRound, startRound := 0, t.getRound(t.samples[0].StartTime)
+	for _, sample := range t.clockSamples {
+		round := t.getRound(sample.StartTime)
+		if startRound = max(startRound, t.findPossibleRestart(previousRound+1, round-1)); startRound > previousRound {
+			acceptedCount, steps := 0, t.listSteps(previousRound, int(sample.Tip.Round))
+			for index := 0; index < len(steps) && acceptedCount <= t.getAttemptWindow(steps[index])+sendDelay; index++ {
+				if steps[index].mayBeBarred = true; steps[index].isAccepted && steps[index].round >= startRound {
+					acceptedCount++
+				}
+			}
+		}
+		previousRound = round
+	}
+}
+
 // hasRestart reports whether a new process of the member sent its first round after afterRound, and by lastRound.
 func (t *timeline) hasRestart(afterRound, lastRound int) bool {
 	for index, sample := range t.samples[1:] {

@@ -35,8 +35,8 @@ type releaseModel struct {
 	missedCount int
 	// isMissedAgain, if not nil, adds further rounds to the outage.
 	isMissedAgain func(round int) bool
-	// After restartRound, the rule keeps only its stored state.
-	restartRound int
+	// After restartRound, the rule keeps only its stored state, and the member is not writable for startRoundCount rounds.
+	restartRound, startRoundCount int
 	// outageNamedRounds is that of the outage's last header.
 	outageNamedRounds uint32
 	// isPause makes the outage's rounds void.
@@ -147,6 +147,7 @@ func (m releaseModel) generateHistory(genesis *ledger.Genesis) *checker {
 		}
 		isOutage, isRestarting := modelOutageRound <= round && round < returnRound, m.restart != "" && (round == returnRound+2 || round == returnRound+3)
 		isOutage = isOutage || m.isMissedAgain != nil && m.isMissedAgain(round)
+		isStarting := m.restartRound < round && round <= m.restartRound+m.startRoundCount
 		if m.cause == causePartition && round == modelOutageRound {
 			addEvent(Event{Kind: KindFault, Fault: MemberPartition})
 		}
@@ -163,8 +164,8 @@ func (m releaseModel) generateHistory(genesis *ledger.Genesis) *checker {
 				missCount++
 			}
 			sentRoundCount++
-			addEvent(Event{Kind: KindTip, Tip: &client.Status{}, Health: &client.Health{
-				Round: uint64(round), IsWritable: true, SentRoundCount: sentRoundCount, Traffic: []client.RoundTraffic{traffic},
+			addEvent(Event{Kind: KindTip, Tip: &client.Status{Round: uint64(round - 1)}, Health: &client.Health{
+				Round: uint64(round), IsWritable: !isStarting, SentRoundCount: sentRoundCount, Traffic: []client.RoundTraffic{traffic},
 				Groups: []client.GroupHealth{{MissCount: missCount}, {}, {}},
 			}})
 		}
@@ -172,7 +173,7 @@ func (m releaseModel) generateHistory(genesis *ledger.Genesis) *checker {
 		if !isOutage && !isRestarting {
 			participation = release.ParticipationAccepted
 			rule.StartRound(block.Round)
-			if round < returnRound+m.unbarredCount || round >= returnRound+m.barredCount {
+			if !isStarting && (round < returnRound+m.unbarredCount || round >= returnRound+m.barredCount) {
 				block.Entries, queue = m.takeEntries(rule, queue, round-returnRound)
 			} else if !m.creditsBarrier {
 				rule.CancelRounds(block.Round)
@@ -289,6 +290,20 @@ func TestCheckLongBarrier(t *testing.T) {
 		for _, rule := range []Rule{RuleUnheld, RuleOverheld} {
 			if (report.ViolationCounts[rule] > 0) != (rule == test.expected) {
 				t.Errorf("%s: rule %s has %d violations, expected violations only of %q", name, rule, report.ViolationCounts[rule], test.expected)
+			}
+		}
+	}
+}
+
+// A new process holds its arrivals until its height is confirmed, which takes up to 2 rounds, and for an attempt window of 16.
+func TestOverheldExcusesOnlyTheBarrierOfARestart(t *testing.T) {
+	genesis := ledgertest.New(ledgertest.Options{MemberCount: 16}).Genesis
+	genesis.Configuration.Parameters = genesis.Configuration.Parameters.WithRoundDuration(125 * time.Millisecond)
+	for startRoundCount, isViolation := range map[int]bool{16: false, 18: false, 28: true} {
+		for _, missedCount := range []int{0, 45} {
+			model := releaseModel{missedCount: missedCount, restartRound: modelOutageRound + missedCount + 2, startRoundCount: startRoundCount, countArrivals: func(int) int { return 1 }}
+			if count := model.checkHistory(genesis).ViolationCounts[RuleOverheld]; (count > 0) != isViolation {
+				t.Errorf("a start of %d rounds after %d missed ones has %d violations of %s, expected isViolation = %t", startRoundCount, missedCount, count, RuleOverheld, isViolation)
 			}
 		}
 	}

@@ -32,7 +32,7 @@ type step struct {
 	// isUnsampled: the block then follows the last sample.
 	isAccepted, isUnsampled bool
 	// isBarred reports a block of the attempt window after an absence, which carries no entry of the member.
-	// mayBeBarred also reports it where the history cannot show whether the member was absent.
+	// mayBeBarred also reports it where the history cannot show whether the member was absent, and after a start.
 	isBarred, mayBeBarred bool
 	// hasTable is false for an overflowed, damaged, absent or muted table.
 	hasTable bool
@@ -81,6 +81,7 @@ func (c *checker) listTimelines(entryCounts map[memberRound]int) (timelines []*t
 		if t := byNode[node]; len(t.clockSamples) > 0 && len(c.blocks) > 0 {
 			t.loadSteps(entryCounts)
 			t.markPossibleBarriers()
+			t.markStartBarriers()
 			t.markCertainBarriers()
 			timelines = append(timelines, t)
 		}
