@@ -13,8 +13,10 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"go.uber.org/goleak"
@@ -33,7 +35,7 @@ const (
 // testServer has one worker, and memory for one body of testBodySize in each direction.
 type testServer struct {
 	*testing.T
-	address   string
+	dial      func() net.Conn
 	pollCount atomic.Int32
 	// release ends all requests for /poll.
 	release chan struct{}
@@ -42,7 +44,40 @@ type testServer struct {
 func startServer(t *testing.T, requestCount int) *testServer {
 	t.Parallel()
 	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
-	s := &testServer{T: t, address: listener.Addr().String(), release: make(chan struct{})}
+	return serveListener(t, requestCount, listener, func() net.Conn { return must.Get(net.Dial("tcp", listener.Addr().String())) })
+}
+
+// pipeListener has no socket, so a test with it can use the fake clock of synctest.
+type pipeListener struct {
+	connections chan net.Conn
+	closeOnce   sync.Once
+}
+
+func (l *pipeListener) Accept() (net.Conn, error) {
+	if c, isOpen := <-l.connections; isOpen {
+		return c, nil
+	}
+	return nil, net.ErrClosed
+}
+
+func (l *pipeListener) Close() error {
+	l.closeOnce.Do(func() { close(l.connections) })
+	return nil
+}
+
+func (l *pipeListener) Addr() net.Addr { return new(net.TCPAddr) }
+
+func startPipeServer(t *testing.T, requestCount int) *testServer {
+	listener := &pipeListener{connections: make(chan net.Conn)}
+	return serveListener(t, requestCount, listener, func() net.Conn {
+		clientEnd, serverEnd := net.Pipe()
+		listener.connections <- serverEnd
+		return clientEnd
+	})
+}
+
+func serveListener(t *testing.T, requestCount int, listener net.Listener, dial func() net.Conn) *testServer {
+	s := &testServer{T: t, dial: dial, release: make(chan struct{})}
 	limiter := NewLimiter(Limits{Name: "tests", RequestCount: requestCount, WorkerCount: 1, BufferSize: testBodySize})
 	ctx, cancel := context.WithCancel(t.Context())
 	result := make(chan error)
@@ -81,7 +116,7 @@ func (s *testServer) handleRequest(r *Request) error {
 }
 
 func (s *testServer) sendText(text string) net.Conn {
-	c := must.Get(net.Dial("tcp", s.address))
+	c := s.dial()
 	s.Cleanup(func() { c.Close() })
 	must.Succeed(c.SetDeadline(time.Now().Add(testTimeout)))
 	_, _ = io.WriteString(c, text) // The server may have evicted the connection.
@@ -95,7 +130,7 @@ func (s *testServer) sendRequest(path string, declaredSize, sentSize int) net.Co
 func (s *testServer) expectStatus(c net.Conn, expected int) {
 	s.Helper()
 	if line, err := bufio.NewReader(c).ReadString('\n'); !strings.HasPrefix(line, fmt.Sprint("HTTP/1.1 ", expected)) {
-		s.Fatalf("status line is %q with error %v, expected status %d", line, err, expected)
+		s.Errorf("status line is %q with error %v, expected status %d", line, err, expected)
 	}
 }
 
@@ -108,11 +143,16 @@ func isEvicted(c net.Conn) bool {
 func TestStalledUploadYieldsItsResources(t *testing.T) {
 	for resource, requestCount := range map[string]int{"admission": 1, "memory": 2} {
 		t.Run(resource, func(t *testing.T) {
-			s := startServer(t, requestCount)
-			stalled := s.sendRequest("/upload", testBodySize, testBodySize-1)
-			time.Sleep(stallTimeout)
-			s.expectStatus(s.sendRequest("/upload", testBodySize, testBodySize), http.StatusOK)
-			s.expectStatus(stalled, http.StatusRequestTimeout)
+			synctest.Test(t, func(t *testing.T) {
+				s := startPipeServer(t, requestCount)
+				stalled := s.sendRequest("/upload", testBodySize, testBodySize-1)
+				time.Sleep(stallTimeout)
+				var stalledClient sync.WaitGroup
+				defer stalledClient.Wait()
+				// A pipe has no buffer, so both responses need a reader.
+				stalledClient.Go(func() { s.expectStatus(stalled, http.StatusRequestTimeout) })
+				s.expectStatus(s.sendRequest("/upload", testBodySize, testBodySize), http.StatusOK)
+			})
 		})
 	}
 }

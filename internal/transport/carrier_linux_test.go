@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -32,14 +33,23 @@ func (w countingWriter) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
+// listenTCPAndUDP returns two sockets with one port. The kernel selects a TCP port without regard to UDP sockets.
+func listenTCPAndUDP(t *testing.T) (net.Listener, *net.UDPConn) {
+	for {
+		tcp := listenTCP(t)
+		if udp, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(getAddress(tcp.Addr()))); !errors.Is(err, syscall.EADDRINUSE) {
+			testutil.RequireSuccess(t, err)
+			t.Cleanup(func() { udp.Close() })
+			return tcp, udp
+		}
+	}
+}
+
 func startProxy(t *testing.T, listener *Listener) *proxy {
 	var goroutines sync.WaitGroup
 	t.Cleanup(goroutines.Wait)
-	tcp, server := listenTCP(t), dialTCP(t, listener.Address())
-	p := &proxy{address: tcp.Addr().String()}
-	udp, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(getAddress(tcp.Addr())))
-	testutil.RequireSuccess(t, err)
-	t.Cleanup(func() { udp.Close() })
+	tcp, udp := listenTCPAndUDP(t)
+	p, server := &proxy{address: tcp.Addr().String()}, dialTCP(t, listener.Address())
 	testutil.RequireSuccess(t, udp.SetReadBuffer(datagram.SocketBufferSize))
 	forwardStream := func(destination, source net.Conn) {
 		defer destination.Close()
@@ -211,27 +221,36 @@ func TestDiversionWithoutAProbeClosesTheConnection(t *testing.T) {
 
 func TestServerIgnoresDatagramsFromAnotherAddress(t *testing.T) {
 	m := dialFarMember(t, false, 100)
-	var probes [2]datagram.Burst
+	// The server ignores all datagrams until its side of the handshake has ended.
+	waitUntil(t, func() bool {
+		m.listener.port.mutex.RLock()
+		defer m.listener.port.mutex.RUnlock()
+		return len(m.listener.port.carriers) == 1
+	})
+	var probes [3]datagram.Burst
 	m.carrier.useSession(func(s *datagram.Session) (err error) {
-		probes[0], _ = s.AddReport(datagram.Burst{}, 0)
-		probes[1], err = s.AddReport(datagram.Burst{}, 0)
+		for index := range probes {
+			probes[index], err = s.AddReport(datagram.Burst{}, 0)
+		}
 		return err
 	})
-	// The newer probe comes from the wrong address, and would otherwise get all answers.
 	var sockets [2]*net.UDPConn
 	for index, ip := range []net.IP{{127, 0, 0, 2}, {127, 0, 0, 1}} {
 		socket, err := net.DialUDP("udp", &net.UDPAddr{IP: ip}, net.UDPAddrFromAddrPort(netip.MustParseAddrPort(m.listener.Address())))
 		testutil.RequireSuccess(t, err)
 		defer socket.Close()
 		sockets[index] = socket
-		_, err = socket.Write(probes[1-index].Data)
-		testutil.RequireSuccess(t, err)
 	}
+	// The newest probe comes from the wrong address, and would otherwise get all answers.
+	_, err := sockets[0].Write(probes[2].Data)
+	testutil.RequireSuccess(t, err)
 	testutil.RequireSuccess(t, sockets[1].SetReadDeadline(time.Now().Add(testTimeout)))
-	for range 2 {
+	for _, probe := range probes[:2] {
+		_, err := sockets[1].Write(probe.Data)
+		testutil.RequireSuccess(t, err)
 		size, err := sockets[1].Read(make([]byte, 1<<16))
 		testutil.RequireSuccess(t, err)
-		testutil.RequireEqual(t, "the size of the answer", size, len(probes[0].Data))
+		testutil.RequireEqual(t, "the size of the answer", size, len(probe.Data))
 	}
 }
 

@@ -1,10 +1,12 @@
 package api_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"meridian.example/meridian/client"
@@ -75,20 +77,22 @@ func TestHeldRecordsAreAnOmissionAndFollowersGetThem(t *testing.T) {
 }
 
 func TestListWaitsForARecentHoldAndIgnoresALaterOne(t *testing.T) {
-	cluster := newCluster(t)
-	node := startNode(t, cluster, 1)
-	publishPack(cluster, seal.Order{Run: 1, Position: 1})
-	var read sync.WaitGroup
-	read.Go(func() {
-		if page := must.Get(node.Client.ReadInbox(t.Context(), client.InboxQuery{})); len(page.Records) != 2 || len(page.Omissions) > 0 {
-			t.Errorf("page has %d records and the omissions %v, expected 2 and none", len(page.Records), page.Omissions)
-		}
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newCluster(t)
+		node := startNode(t, cluster, 1)
+		node.Server.Close() // A goroutine that waits for a socket would stop the fake clock.
+		publishPack(cluster, seal.Order{Run: 1, Position: 1})
+		var read sync.WaitGroup
+		read.Go(func() {
+			var page client.InboxPage
+			response := serveRequest(t, node, newRequest("GET /v1/inbox", ""))
+			if err := json.Unmarshal(response.Body.Bytes(), &page); err != nil || len(page.Records) != 2 || len(page.Omissions) > 0 {
+				t.Errorf("response is %d %s, expected 2 records and no omission", response.Code, response.Body)
+			}
+		})
+		time.Sleep(200 * time.Millisecond)
+		publishPack(cluster, seal.Order{Run: 1, Position: 3})
+		publishPack(cluster, seal.Order{Run: 1})
+		read.Wait()
 	})
-	for node.GetBarrierCount() == 0 {
-		time.Sleep(time.Millisecond)
-	}
-	time.Sleep(200 * time.Millisecond)
-	publishPack(cluster, seal.Order{Run: 1, Position: 3})
-	publishPack(cluster, seal.Order{Run: 1})
-	read.Wait()
 }

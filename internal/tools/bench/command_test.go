@@ -19,7 +19,8 @@ import (
 	"meridian.example/meridian/internal/tools/devnet"
 )
 
-const loadFlags = " --members 5 --rate 5 --duration 2s --seed 1 --round-duration 500ms"
+// The breakdown needs a block of a round that starts during the load. A fault starts after a third of it.
+const loadFlags = " --members 5 --rate 5 --duration 9s --seed 1 --round-duration 500ms"
 
 // TestMain runs the test binary as meridian if its first argument is bench or member.
 func TestMain(m *testing.M) {
@@ -74,7 +75,7 @@ func (w workspace) requireCorrectRun(arguments string) bench.Report {
 func TestLocalRunWithLostQuorum(t *testing.T) {
 	testutil.SkipIfShort(t)
 	t.Parallel()
-	report := workspace{t, t.TempDir()}.requireCorrectRun("--dir run --api-members 0 --members-per-process 3 --fault kill --fault-target quorum --fault-duration 1500ms" + loadFlags)
+	report := workspace{t, t.TempDir()}.requireCorrectRun("--dir run --api-members 0 --members-per-process 3 --fault kill --fault-target quorum --fault-duration 3s" + loadFlags)
 	if report.VoidRounds == 0 {
 		t.Error("void_rounds is 0, expected the fault to pause rounds")
 	}
