@@ -15,6 +15,9 @@ const (
 	sendPhaseVariable     = "WIRE_SEND_PHASE"
 )
 
+// repairMarker is the line in a node's log for each repair of a frame on datagrams.
+const repairMarker = "wire test: datagram repair"
+
 var wireEdits = []testutil.Edit{
 	// Each member dials from its own loopback address, as it would from its own host.
 	testutil.ReplaceSource("internal/transport/host.go", "tcp, err := dialer.DialContext(", "dialer.LocalAddr = &net.TCPAddr{IP: sourceAddress}\n$0"),
@@ -23,6 +26,9 @@ var wireEdits = []testutil.Edit{
 	testutil.AddSource("internal/transport/injected.go", `package transport; import ("net"; "os")
 		var usesDatagrams = os.Getenv("`+datagramVariable+`") != ""
 		var sourceAddress = net.ParseIP(os.Getenv("`+sourceAddressVariable+`"))`),
+
+	// A repair can have the size of a whole part, so each one is logged.
+	testutil.ReplaceSource("internal/transport/datagram/sender.go", "b.unsent, b.lost, needsRepair = ", `println("`+repairMarker+`"); $0`),
 
 	// The planted leak delays a late part that carries an attempt. The phase moves the send window.
 	testutil.ReplaceSource("internal/member/public/shares.go", "r.header.Height = ", "n.sender.sendTime += sendPhase\n$0"),

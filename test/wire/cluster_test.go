@@ -3,6 +3,7 @@
 package wire
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -172,7 +173,7 @@ func (b *testbed) prepareSubjects(workloads []workload) (subjects []*subject) {
 		activeSide := rand.IntN(2)
 		for side := range 2 {
 			s := &subject{Member: b.Members[2*pair+side], workload: workloads[(pair+b.trialCount)%len(workloads)], isActive: side == activeSide}
-			subjects = append(subjects, s)
+			subjects, s.initialRepairCount = append(subjects, s), b.countRepairs(s.Member)
 			tasks.Go(func() error { return b.resetSubject(s) })
 		}
 	}
@@ -239,7 +240,7 @@ func (b *testbed) collectResults(subjects []*subject, f fault, schedule leakchec
 			period := leakcheck.Period{Member: s.Index, Samples: leakcheck.ExtractSamples(packets, b.groups, memberSchedule)}
 			regularCount := b.sizes.countRegularRounds(period.Samples, usesDatagrams(s.Index))
 			parts, err := b.sizes.checkFrameSizes(packets)
-			if err := errors.Join(err, checkFrameCounts(parts, memberSchedule)); err != nil {
+			if err := errors.Join(err, checkFrameCounts(parts, memberSchedule, b.countRepairs(s.Member)-s.initialRepairCount)); err != nil {
 				b.t.Errorf("%s in scenario %q, active %t: %v", s.Name, r.scenario, s.isActive, err)
 			}
 			if s.isActive {
@@ -254,6 +255,11 @@ func (b *testbed) collectResults(subjects []*subject, f fault, schedule leakchec
 		}
 		b.results = append(b.results, r)
 	}
+}
+
+func (b *testbed) countRepairs(member *devnet.Member) int {
+	log, _ := os.ReadFile(member.LogFile) // A member that has never run has no log.
+	return bytes.Count(log, []byte(repairMarker))
 }
 
 func (b *testbed) countAttempts(s *subject, r *result) {

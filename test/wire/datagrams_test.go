@@ -3,9 +3,11 @@
 package wire
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/internal/must"
@@ -23,6 +25,13 @@ type datagramChecker struct {
 	roundUploadSize int
 	// totalSizes has the bytes of all shards of each downloaded frame.
 	totalSizes map[frameType]int
+	parts      []shardedPart
+}
+
+// shardedPart is an early or a late part on datagrams.
+type shardedPart struct {
+	kind                    node.Kind
+	segmentSize, shardCount int
 }
 
 // measureShards returns the size of the datagrams of a frame, and their total.
@@ -51,6 +60,7 @@ func newDatagramChecker(uploadTypes, downloadTypes []frameType) *datagramChecker
 		segmentSize, totalSize := measureShards(frame)
 		if c.uploadSizes = append(c.uploadSizes, segmentSize); index < 2 {
 			c.roundUploadSize += ledger.GroupCount * (totalSize + datagram.ReportSize)
+			c.parts = append(c.parts, shardedPart{frame.kind, segmentSize, totalSize / segmentSize})
 		}
 	}
 	for _, frame := range downloadTypes {
@@ -74,6 +84,22 @@ func (c *datagramChecker) checkPacket(packet leakcheck.Packet) error {
 	return fmt.Errorf("a write of %v has %d bytes, expected datagrams of %v", packet.Flow, size, sizes)
 }
 
+// listStartedParts returns the parts of which the upload packet has the first shard. It adds the packet's shards to shardCounts.
+func (c *datagramChecker) listStartedParts(packet leakcheck.Packet, shardCounts map[node.Kind]int) (kinds []node.Kind) {
+	for _, part := range c.parts {
+		if remainder := int(packet.Size) % part.segmentSize; remainder != 0 && remainder != datagram.ReportSize {
+			continue
+		}
+		for range int(packet.Size) / part.segmentSize {
+			if shardCounts[part.kind]%part.shardCount == 0 {
+				kinds = append(kinds, part.kind)
+			}
+			shardCounts[part.kind]++
+		}
+	}
+	return kinds
+}
+
 // isRegularWithDatagrams allows any number of the workers' reports, which follow their own timers, up to maxReportCount.
 func (s *sizeChecker) isRegularWithDatagrams(sample leakcheck.Sample) bool {
 	const connectionCount, maxReportCount = 2 * ledger.GroupCount, 5 * ledger.GroupCount
@@ -91,6 +117,36 @@ func TestDatagramSizeCheck(t *testing.T) {
 	for size, isValid := range map[int]bool{datagram.ReportSize: true, 3 * late: true, 3*late + datagram.ReportSize: true, 3*late + 1: false, datagram.ReportSize - 1: false} {
 		if err := c.checkPacket(leakcheck.Packet{Size: uint16(size), IsUpload: true}); (err == nil) != isValid {
 			t.Errorf("%d bytes: error is %v, expected validity %t", size, err, isValid)
+		}
+	}
+}
+
+// Each case has one round, in which a connection may carry 6 late parts and 3 early parts.
+func TestExtraPartOnDatagramsIsDetected(t *testing.T) {
+	genesis := ledgertest.New(ledgertest.Options{MemberCount: shortMemberCount, Parameters: newParameters(0, true)}).Genesis
+	parts := newSizeChecker(genesis).datagrams.parts
+	early, late := parts[0].segmentSize*parts[0].shardCount, parts[1].segmentSize*parts[1].shardCount+datagram.ReportSize
+	for name, test := range map[string]struct {
+		sizes       []int
+		repairCount int
+		isValid     bool
+	}{
+		"limit":                    {slices.Repeat([]int{early, late, late, datagram.ReportSize, datagram.MaxSize}, 3), 0, true},
+		"split part":               {[]int{early, early, parts[0].segmentSize, early - parts[0].segmentSize}, 0, true},
+		"extra late part":          {slices.Repeat([]int{late}, 7), 0, false},
+		"extra early part":         {slices.Repeat([]int{early}, 4), 0, false},
+		"extra shard":              {[]int{early, early, early, parts[0].segmentSize}, 0, false},
+		"repair":                   {slices.Repeat([]int{early}, 4), 1, true},
+		"repair and an extra part": {slices.Concat(slices.Repeat([]int{early}, 4), slices.Repeat([]int{late}, 7)), 1, false},
+	} {
+		var packets []leakcheck.Packet
+		for _, size := range test.sizes {
+			packets = append(packets, leakcheck.Packet{Flow: leakcheck.Flow{IsUDP: true}, Time: 1, IsUpload: true, Size: uint16(size)})
+		}
+		sent, err := newSizeChecker(genesis).checkFrameSizes(packets)
+		err = errors.Join(err, checkFrameCounts(sent, leakcheck.Schedule{Start: time.Unix(0, 0), RoundDuration: roundDuration, RoundCount: 1}, test.repairCount))
+		if (err == nil) != test.isValid {
+			t.Errorf("%s: error is %v, expected validity %t", name, err, test.isValid)
 		}
 	}
 }

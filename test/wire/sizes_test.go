@@ -18,6 +18,7 @@ import (
 	"meridian.example/meridian/internal/protocol/witness"
 	"meridian.example/meridian/internal/tools/leakcheck"
 	"meridian.example/meridian/internal/transport"
+	"meridian.example/meridian/internal/transport/datagram"
 	"meridian.example/meridian/ledger"
 )
 
@@ -58,6 +59,8 @@ type sizeChecker struct {
 	datagrams                                                       *datagramChecker
 	uploadTypes, downloadTypes                                      []frameType
 	connections                                                     map[leakcheck.Flow]*connectionState
+	// shardCounts has the uploaded shards of each UDP flow's parts.
+	shardCounts map[leakcheck.Flow]map[node.Kind]int
 }
 
 type connectionState struct {
@@ -93,6 +96,7 @@ func newSizeChecker(genesis *ledger.Genesis) *sizeChecker {
 	configuration, p := genesis.Configuration, genesis.Configuration.Parameters
 	s := &sizeChecker{
 		connections: map[leakcheck.Flow]*connectionState{},
+		shardCounts: map[leakcheck.Flow]map[node.Kind]int{},
 		late:        newFrameType(protocol.KindLatePart, protocol.SubmissionHeaderSize+submission.GetLateSize(p)),
 		early:       newFrameType(protocol.KindEarlyPart, protocol.SubmissionHeaderSize+submission.GetEarlySize(p)),
 		keys:        newFrameType(protocol.KindSessionKeys, protocol.MemberKeysSize),
@@ -152,7 +156,7 @@ func (d *direction) addBytes(types, burst []frameType, size int) ([]frameType, e
 func (s *sizeChecker) checkFrameSizes(packets []leakcheck.Packet) (parts []sentPart, err error) {
 	for _, packet := range packets {
 		if packet.IsUDP {
-			err = errors.Join(err, s.datagrams.checkPacket(packet))
+			parts, err = append(parts, s.listDatagramParts(packet)...), errors.Join(err, s.datagrams.checkPacket(packet))
 			continue
 		}
 		if packet.IsDial() {
@@ -175,6 +179,20 @@ func (s *sizeChecker) checkFrameSizes(packets []leakcheck.Packet) (parts []sentP
 		}
 	}
 	return parts, err
+}
+
+func (s *sizeChecker) listDatagramParts(packet leakcheck.Packet) (parts []sentPart) {
+	if !packet.IsUpload {
+		return nil
+	}
+	// A probe precedes the first shard of a session, which may have the port of an earlier one.
+	if s.shardCounts[packet.Flow] == nil || packet.Size == datagram.MaxSize {
+		s.shardCounts[packet.Flow] = map[node.Kind]int{}
+	}
+	for _, kind := range s.datagrams.listStartedParts(packet, s.shardCounts[packet.Flow]) {
+		parts = append(parts, sentPart{packet, kind})
+	}
+	return parts
 }
 
 // getError applies the frame sizes only to a connection with a submission. Any other is a standby
@@ -240,8 +258,8 @@ func (s *sizeChecker) checkDownload(c *connectionState, size int) error {
 
 // checkFrameCounts requires at most one late part per group and round, and one early part per
 // connection and round. It allows for one round that was sent late, and for one probe's
-// early part that was replaced.
-func checkFrameCounts(parts []sentPart, schedule leakcheck.Schedule) error {
+// early part that was replaced. Each of repairCount repairs on datagrams can look like one more part.
+func checkFrameCounts(parts []sentPart, schedule leakcheck.Schedule, repairCount int) error {
 	lateCount, earlyCount, earlyCounts := 0, 0, map[leakcheck.Flow]int{}
 	for _, part := range parts {
 		switch {
@@ -253,8 +271,8 @@ func checkFrameCounts(parts []sentPart, schedule leakcheck.Schedule) error {
 			earlyCount = max(earlyCount, earlyCounts[part.Flow])
 		}
 	}
-	if lateCount > (schedule.RoundCount+1)*ledger.GroupCount || earlyCount > schedule.RoundCount+2 {
-		return fmt.Errorf("%d rounds have %d late parts, and %d early parts on one connection", schedule.RoundCount, lateCount, earlyCount)
+	if max(0, lateCount-(schedule.RoundCount+1)*ledger.GroupCount)+max(0, earlyCount-(schedule.RoundCount+2)) > repairCount {
+		return fmt.Errorf("%d rounds with %d repairs have %d late parts, and %d early parts on one connection", schedule.RoundCount, repairCount, lateCount, earlyCount)
 	}
 	return nil
 }
@@ -331,7 +349,7 @@ func TestSizeCheck(t *testing.T) {
 			sequences[packet.IsUpload] += uint32(packet.Size)
 		}
 		parts, err := checker.checkFrameSizes(packets)
-		err = errors.Join(err, checkFrameCounts(parts, leakcheck.Schedule{Start: time.Unix(0, 0), RoundDuration: roundDuration, RoundCount: 1}))
+		err = errors.Join(err, checkFrameCounts(parts, leakcheck.Schedule{Start: time.Unix(0, 0), RoundDuration: roundDuration, RoundCount: 1}, 0))
 		if (err == nil) != test.isValid {
 			t.Errorf("%s: error is %v, expected validity %t", name, err, test.isValid)
 		}

@@ -58,6 +58,8 @@ type subject struct {
 	*devnet.Member
 	workload
 	isActive bool
+	// initialRepairCount counts the repairs on datagrams before the trial.
+	initialRepairCount int
 
 	mutex sync.Mutex
 	// ids holds the first submissions, which are the first to be sent.
