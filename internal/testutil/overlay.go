@@ -50,11 +50,12 @@ func BuildExecutable(t testing.TB, edits ...Edit) string {
 	return path
 }
 
-// RunGo runs the go command and returns its standard output without surrounding space.
+// RunGo runs the go command and returns its standard output without surrounding space. It has
+// a low priority, so that a build does not starve the real-time cluster of a parallel test.
 func RunGo(t testing.TB, arguments ...string) string {
 	t.Helper()
 	var errorOutput strings.Builder
-	command := exec.CommandContext(t.Context(), "go", arguments...)
+	command := exec.CommandContext(t.Context(), "nice", append([]string{"-n", "10", "go"}, arguments...)...)
 	command.Stderr = &errorOutput
 	output, err := command.Output()
 	if err != nil {

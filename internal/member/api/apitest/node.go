@@ -7,6 +7,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"net/http/httptest"
 	"slices"
 	"sync"
@@ -91,7 +92,8 @@ func (c *Cluster) RestoreNode(index int, backup Disks, modifiers ...func(*api.Op
 	n.chain, n.keyring = c.Chain, options.Keyring
 	n.store = must.Get(store.Open(memfs.New(2), store.Options{Genesis: genesis, Checkpoint: c.Checkpoint, IndexEntries: true, RetainBlocks: c.RetainBlocks}))
 	startTime := c.Chain.Tip.Configuration.RoundStart(c.Chain.Tip.Round)
-	n.startPrivateHalf(genesis, options.Keyring, c.MaxQueuedEntries, &inbox.OutboxState{
+	random := rand.NewChaCha8([32]byte{byte(index), byte(len(c.nodes))})
+	n.startPrivateHalf(genesis, options.Keyring, c.MaxQueuedEntries, random, &inbox.OutboxState{
 		Directory: n.OutboxDisk, IsNew: backup.OutboxDisk == nil, GetStartTime: func() time.Time { return startTime },
 		HadRecordAtStart: func(id ledger.Hash) (bool, error) { return n.writer.HadRecordAtStart(id) },
 		IsIncomplete:     func() bool { return n.writer.IsIncomplete() },
@@ -116,7 +118,7 @@ func getTokens() map[string]api.Permission {
 	return map[string]api.Permission{Token: api.PermissionAll}
 }
 
-func (n *Node) startPrivateHalf(genesis *ledger.Genesis, keyring *config.Keyring, maxQueuedEntries int, state *inbox.OutboxState) {
+func (n *Node) startPrivateHalf(genesis *ledger.Genesis, keyring *config.Keyring, maxQueuedEntries int, random *rand.ChaCha8, state *inbox.OutboxState) {
 	options := inbox.Options{FS: n.InboxDisk, Ledger: n.store, Genesis: genesis, Keyring: keyring, Logger: slog.New(slog.DiscardHandler)}
 	n.received = must.Get(inbox.OpenReceived(options))
 	options.FS, options.Outbox = n.SentDisk, state
@@ -124,7 +126,7 @@ func (n *Node) startPrivateHalf(genesis *ledger.Genesis, keyring *config.Keyring
 	n.sent = must.Get(inbox.OpenSent(options))
 	n.writer = must.Get(writer.Open(writer.Options{
 		FS: n.OutboxDisk, Store: n.store, Mailbox: &n.mailbox, Genesis: genesis, Keyring: keyring, MaxQueuedEntries: maxQueuedEntries,
-		GetCurrentTip: n.GetCurrentTip, GetArchive: func() *archive.Archive { return n.sent.Archive }, Now: time.Now,
+		GetCurrentTip: n.GetCurrentTip, GetArchive: func() *archive.Archive { return n.sent.Archive }, Now: time.Now, Random: random,
 	}))
 	ctx, cancel := context.WithCancel(context.Background())
 	n.stopScans = cancel
