@@ -29,8 +29,8 @@ const (
 	minResponseRatio = 200
 	// maxCoalescedCount is the number of rounds, with two frames each, that a stalled connection may merge.
 	maxCoalescedCount = 4
-	// resendBurstCount counts the four blocks that a worker resends, and a new one that joins them.
-	resendBurstCount = maxCoalescedCount + 1
+	// A worker resends up to resendCount blocks in one write, which the frames of one round can join.
+	resendCount = 4
 	// minSplitSize is below the first segment of any write that TCP splits on loopback.
 	minSplitSize    = 16 << 10
 	maxWelcomeCount = 2
@@ -130,23 +130,24 @@ func findFrames(types []frameType, size, maxCount int) (frames []frameType, isFo
 	return nil, size == 0
 }
 
-// addBytes returns the frames that a segment of size bytes completes. burst is the only
-// sequence of frames that may exceed maxCoalescedCount rounds.
-func (d *direction) addBytes(types, burst []frameType, size int) ([]frameType, error) {
-	burstSize := 0
-	for _, frame := range burst {
-		burstSize += frame.size
+// addBytes returns the frames that a segment of size bytes completes. Only the frames of resend, with
+// those of one more round, may exceed maxCoalescedCount rounds.
+func (d *direction) addBytes(types, resend []frameType, size int) ([]frameType, error) {
+	resendSize := 0
+	for _, frame := range resend {
+		resendSize += frame.size
 	}
-	if d.pendingSize += size; d.pendingSize == burstSize {
-		d.pendingSize = 0
-		return burst, nil
-	}
+	d.pendingSize += size
 	if frames, isFound := findFrames(types, d.pendingSize, 2*maxCoalescedCount); isFound {
 		d.pendingSize = 0
 		return frames, nil
 	}
+	if frames, isFound := findFrames(types, d.pendingSize-resendSize, 2); isFound {
+		d.pendingSize = 0
+		return append(frames, resend...), nil
+	}
 	largest := slices.MaxFunc(types, func(a, b frameType) int { return cmp.Compare(a.size, b.size) })
-	if d.pendingSize < minSplitSize || d.pendingSize > max(burstSize, maxCoalescedCount*(largest.size+maxControlSegmentSize)) {
+	if d.pendingSize < minSplitSize || d.pendingSize > max(resendSize+resendSize/resendCount, maxCoalescedCount*(largest.size+maxControlSegmentSize)) {
 		return nil, fmt.Errorf("a write has %d bytes, expected frames of %v", d.pendingSize, types)
 	}
 	return nil, nil
@@ -235,7 +236,7 @@ func (s *sizeChecker) checkDownload(c *connectionState, size int) error {
 	if !c.isEstablished || size == 0 {
 		return nil
 	}
-	frames, err := c.download.addBytes(c.addDiversion(s.downloadTypes), slices.Repeat([]frameType{s.keySummary, s.stripe}, resendBurstCount), size)
+	frames, err := c.download.addBytes(c.addDiversion(s.downloadTypes), slices.Repeat([]frameType{s.keySummary, s.stripe}, resendCount), size)
 	for _, frame := range frames {
 		switch {
 		case frame == s.welcome:
@@ -318,6 +319,9 @@ func TestSizeCheck(t *testing.T) {
 		"split writes":              {[]int{2 * welcome, early + 9, -9, 20_000, stripe - 20_000, summary}, true},
 		"regular rounds":            {repeatAfterStart(3, early, late, stripe, summary), true},
 		"resend and a new block":    {splitWrite(5 * (stripe + summary)), true},
+		"resend and a new stripe":   {splitWrite(5*stripe + 4*summary), true},
+		"resend and session keys":   {splitWrite(4*(stripe+summary) + s.keys.size), true},
+		"resend and three frames":   {append(splitWrite(4*(stripe+summary)+3*s.keys.size), stripe), false},
 		"long resend":               {splitWrite(5*(stripe+summary) + 1), false},
 		"short resend":              {append(splitWrite(5*(stripe+summary)-1), summary), false},
 		"six coalesced blocks":      {splitWrite(6 * (stripe + summary)), false},
