@@ -3,9 +3,14 @@
 package faults
 
 import (
+	"regexp"
+	"slices"
+	"strconv"
 	"sync"
 	"time"
 
+	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/test/faults/history"
 )
 
@@ -14,7 +19,7 @@ import (
 const minObservationMargin = 150 * time.Millisecond
 
 // disturbanceRecorder declares the intervals in which a member had no cause for a failover: it ran,
-// and none of its connections closed, was impaired or lacked an answer. The proxies observe that,
+// and none of its connections opened, closed, was impaired or lacked an answer. The proxies observe that,
 // so it does not depend on the member's reports. A nil recorder does nothing.
 type disturbanceRecorder struct {
 	history *history.Writer
@@ -48,15 +53,20 @@ func (r *disturbanceRecorder) beginDisturbance() (endDisturbance func()) {
 
 func (r *disturbanceRecorder) recordDisturbance() { r.beginDisturbance()() }
 
-// watchAnswers records the unanswered uploads of one connection, and its end when done closes.
+// watchAnswers records the start of one connection, its unanswered uploads, and its end when done closes.
 // deliveries has one value for each forwarded chunk, which is true for an upload.
 func (r *disturbanceRecorder) watchAnswers(deliveries <-chan bool, done <-chan struct{}) {
 	var timeout <-chan time.Time
 	endDisturbance := func() {}
-	for {
+	// The second answer is the welcome, at which a member leaves a suspect worker that it had to use.
+	for answerCount, isAwaited := 0, false; ; {
 		select {
 		case isUpload := <-deliveries:
-			if !isUpload {
+			if isAwaited && !isUpload && answerCount < 2 {
+				r.recordDisturbance()
+				answerCount++
+			}
+			if isAwaited = isUpload; !isUpload {
 				endDisturbance()
 				timeout, endDisturbance = nil, func() {}
 			} else if timeout == nil && r != nil {
@@ -68,6 +78,17 @@ func (r *disturbanceRecorder) watchAnswers(deliveries <-chan bool, done <-chan s
 			r.recordDisturbance()
 			endDisturbance()
 			return
+		}
+	}
+}
+
+var ejectionPattern = regexp.MustCompile(ejectionMarker + ` (\d+)\n`)
+
+// recordEjections copies the servers' changes of ejections from their logs to the history.
+func (h *harness) recordEjections() {
+	for _, n := range slices.Concat(h.replicas, h.workers) {
+		for _, match := range ejectionPattern.FindAllStringSubmatch(testutil.ReadFile(h.t, n.LogFile), -1) {
+			h.history.Append(history.Event{Kind: history.KindEjection, Node: n.Name, StartTime: must.Get(strconv.ParseInt(match[1], 10, 64))})
 		}
 	}
 }

@@ -119,6 +119,7 @@ func (h *harness) checkHistory() *history.Report {
 	for _, recorder := range h.network.recorders {
 		recorder.beginDisturbance() // This declares the last interval.
 	}
+	h.recordEjections()
 	testutil.RequireSuccess(t, h.history.Close())
 	events, err := history.ReadFiles(h.getHistoryPath())
 	testutil.RequireSuccess(t, err)

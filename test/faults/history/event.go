@@ -59,6 +59,8 @@ const (
 	// KindQuorumLoss declares that no quorum could communicate from StartTime to
 	// EndTime. It needs all clocks to be within one round of ledger time.
 	KindQuorumLoss Kind = "quorum_loss"
+	// KindEjection declares that the set of ejected servers, which the server Node reports to members, changed at StartTime.
+	KindEjection Kind = "ejection"
 	// KindFault names an injected Fault and its Duration. It exempts nothing.
 	KindFault Kind = "fault"
 	// KindFailure is an Error that no fault justifies, such as a panic.

@@ -144,7 +144,7 @@ func (e *Event) isWellFormed() bool {
 		return e.Query != nil
 	case KindDisclosure:
 		return len(e.Records) == 1
-	case KindResponse, KindInbox, KindAbsentBlock, KindLedgerLoss, KindOutboxLoss, KindUpgrade, KindNoFault, KindQuorumLoss, KindFault, KindFailure, KindFinal:
+	case KindResponse, KindInbox, KindAbsentBlock, KindLedgerLoss, KindOutboxLoss, KindUpgrade, KindNoFault, KindQuorumLoss, KindEjection, KindFault, KindFailure, KindFinal:
 		return true
 	}
 	return false

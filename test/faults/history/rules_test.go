@@ -254,3 +254,19 @@ func TestCheckBatchesCollisionsAndChanges(t *testing.T) {
 		})
 	}
 }
+
+func TestEjectionIsACauseOfFailoversForTwoRounds(t *testing.T) {
+	const round = 20
+	configuration, accepted := modelGenesis.Configuration, map[memberRound]bool{}
+	for number := range uint64(round) {
+		accepted[memberRound{author, number}] = false
+	}
+	for ejectionRound, expected := range map[uint64]bool{round - 3: false, round - 2: true, round: true, round + 1: false} {
+		c := newChecker(modelGenesis, []Event{
+			{Kind: KindNoFault, Node: author, EndTime: math.MaxInt64}, {Kind: KindEjection, StartTime: configuration.RoundStart(ejectionRound).UnixNano()},
+		})
+		if hasCause := c.hasFailoverCause(memberRound{author, round}, configuration, accepted); hasCause != expected {
+			t.Errorf("an ejection in round %d: hasFailoverCause is %t in round %d, expected %t", ejectionRound, hasCause, round, expected)
+		}
+	}
+}

@@ -2,6 +2,8 @@ package history
 
 import (
 	"math"
+	"slices"
+	"time"
 
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/node"
@@ -69,9 +71,16 @@ func (c *checker) checkTraffic(entryCounts map[memberRound]int) {
 	c.IdleRoundCount = len(hasFailovers) - c.WritingRoundCount
 }
 
-// hasFailoverCause reports whether a fault, or a submission that is not among the keys of accepted,
+// hasFailoverCause reports whether a fault, an ejection, or a submission that is not among the keys of accepted,
 // may have made a member leave its worker in the round of key.
 func (c *checker) hasFailoverCause(key memberRound, configuration *ledger.Configuration, accepted map[memberRound]bool) bool {
+	// The next report tells a member of an ejection, and it then leaves a worker that has answered everything.
+	if slices.ContainsFunc(c.events[KindEjection], func(event *Event) bool {
+		round := configuration.RoundAt(time.Unix(0, event.StartTime))
+		return round <= key.round && key.round <= round+2
+	}) {
+		return true
+	}
 	// A member judges a miss once it has that round's header, which a stalled consensus delays.
 	const maxMissAge = 8
 	for round := key.round - min(key.round, maxMissAge); round < key.round; round++ {
