@@ -11,10 +11,13 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/member/api/apitest"
+	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/testutil"
 )
 
 func connectToHandler(t *testing.T, handler http.HandlerFunc) *client.Client {
@@ -64,9 +67,11 @@ type followScript []struct {
 	body       string
 }
 
+// connect is for a test with a fake clock, on which a busy machine cannot cause a silence.
 func (script followScript) connect(t *testing.T, parameter string) *client.Client {
 	var requestCount atomic.Int32
-	c := connectToHandler(t, func(w http.ResponseWriter, r *http.Request) {
+	listener := testutil.NewPipeListener()
+	server := &httptest.Server{Listener: listener, Config: &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		exchange := script[requestCount.Add(1)-1]
 		if position := r.URL.Query().Get(parameter); position != exchange.position {
 			t.Errorf("%s is %q, expected %q", parameter, position, exchange.position)
@@ -80,70 +85,79 @@ func (script followScript) connect(t *testing.T, parameter string) *client.Clien
 		if exchange.statusCode == 0 {
 			<-r.Context().Done()
 		}
-	})
-	c.SilenceTimeout = 500 * time.Millisecond
+	})}}
+	server.Start()
+	t.Cleanup(server.Close)
+	c := must.Get(client.New("http://127.0.0.1", "token"))
+	t.Cleanup(c.Close)
+	c.HTTPClient.Transport, c.SilenceTimeout = &http.Transport{DialContext: listener.DialContext}, 500*time.Millisecond
 	return c
 }
 
 func TestBlockFollowerResumesAndDetectsGaps(t *testing.T) {
-	t.Parallel()
-	c := followScript{
-		{"", 503, `{"error":"catching up"}`},
-		{"", 200, `{"height":4}`},
-		{"5", 200, `{"blocks":[{"height":5}]}`},
-		{"6", 0, ""},
-		{"6", 0, `{"blocks":[{"hei`},
-		{"6", 502, "<html>Bad Gateway</html>"},
-		{"6", 404, "<html>No route</html>"},
-		{"6", 200, "<html>Maintenance</html>"},
-		{"6", 200, `{"blocks":[]}`},
-		{"6", 200, `{"blocks":[{"height":6},{"height":8}]}`},
-	}.connect(t, "from")
-	var results []string
-	for block, err := range c.StreamBlocks(t.Context(), 0) {
-		results = append(results, fmt.Sprint(block.Height, err))
-	}
-	if expected := []string{"5 <nil>", "6 <nil>", "0 the node serves another chain than before: block 8 does not extend block 6"}; !slices.Equal(results, expected) {
-		t.Errorf("results are %q, expected %q", results, expected)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		c := followScript{
+			{"", 503, `{"error":"catching up"}`},
+			{"", 200, `{"height":4}`},
+			{"5", 200, `{"blocks":[{"height":5}]}`},
+			{"6", 0, ""},
+			{"6", 0, `{"blocks":[{"hei`},
+			{"6", 502, "<html>Bad Gateway</html>"},
+			{"6", 404, "<html>No route</html>"},
+			{"6", 200, "<html>Maintenance</html>"},
+			{"6", 200, `{"blocks":[]}`},
+			{"6", 200, `{"blocks":[{"height":6},{"height":8}]}`},
+		}.connect(t, "from")
+		var results []string
+		for block, err := range c.StreamBlocks(t.Context(), 0) {
+			results = append(results, fmt.Sprint(block.Height, err))
+		}
+		if expected := []string{"5 <nil>", "6 <nil>", "0 the node serves another chain than before: block 8 does not extend block 6"}; !slices.Equal(results, expected) {
+			t.Errorf("results are %q, expected %q", results, expected)
+		}
+	})
 }
 
 func TestInboxFollowerResumesUntilTheNodeRefuses(t *testing.T) {
-	t.Parallel()
-	c := followScript{
-		{"", 200, `{"records":[{"author":"a"}],"cursor":"1-0"}`},
-		{"1-0", 0, ""},
-		{"1-0", 200, `{"records":[{"author":"b"}],"cursor":"2-0"}`},
-		{"2-0", 401, `{"error":"token"}`},
-	}.connect(t, "after")
-	var results []string
-	for record, err := range c.FollowInbox(t.Context(), client.InboxQuery{}) {
-		results = append(results, fmt.Sprint(record.Author, client.GetStatusCode(err)))
-	}
-	if expected := []string{"a0", "b0", "401"}; !slices.Equal(results, expected) {
-		t.Errorf("results are %q, expected %q", results, expected)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		c := followScript{
+			{"", 200, `{"records":[{"author":"a"}],"cursor":"1-0"}`},
+			{"1-0", 0, ""},
+			{"1-0", 200, `{"records":[{"author":"b"}],"cursor":"2-0"}`},
+			{"2-0", 401, `{"error":"token"}`},
+		}.connect(t, "after")
+		var results []string
+		for record, err := range c.FollowInbox(t.Context(), client.InboxQuery{}) {
+			results = append(results, fmt.Sprint(record.Author, client.GetStatusCode(err)))
+		}
+		if expected := []string{"a0", "b0", "401"}; !slices.Equal(results, expected) {
+			t.Errorf("results are %q, expected %q", results, expected)
+		}
+	})
 }
 
 func TestSilentNodeFailsARequest(t *testing.T) {
-	t.Parallel()
-	c := followScript{{"", 0, ""}, {"", 0, `{"hei`}}.connect(t, "from")
-	for range 2 {
-		if _, err := c.GetStatus(t.Context()); !errors.Is(err, client.ErrSilent) {
-			t.Errorf("error is %v, expected %v", err, client.ErrSilent)
+	synctest.Test(t, func(t *testing.T) {
+		c := followScript{{"", 0, ""}, {"", 0, `{"hei`}}.connect(t, "from")
+		for range 2 {
+			if _, err := c.GetStatus(t.Context()); !errors.Is(err, client.ErrSilent) {
+				t.Errorf("error is %v, expected %v", err, client.ErrSilent)
+			}
 		}
-	}
+	})
 }
 
 func TestFollowerEndsWithItsContext(t *testing.T) {
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	c := followScript{{"1", 200, `{"blocks":[{"height":1}]}`}}.connect(t, "from")
-	var err error
-	for _, err = range c.StreamBlocks(ctx, 1) {
-		cancel()
-	}
-	if !errors.Is(err, context.Canceled) {
-		t.Errorf("last error is %v, expected context.Canceled", err)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		c := followScript{{"1", 200, `{"blocks":[{"height":1}]}`}}.connect(t, "from")
+		var err error
+		for _, err = range c.StreamBlocks(ctx, 1) {
+			cancel()
+		}
+		if !errors.Is(err, context.Canceled) {
+			t.Errorf("last error is %v, expected context.Canceled", err)
+		}
+	})
 }

@@ -22,6 +22,7 @@ import (
 	"go.uber.org/goleak"
 
 	"meridian.example/meridian/internal/must"
+	"meridian.example/meridian/internal/testutil"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -47,33 +48,10 @@ func startServer(t *testing.T, requestCount int) *testServer {
 	return serveListener(t, requestCount, listener, func() net.Conn { return must.Get(net.Dial("tcp", listener.Addr().String())) })
 }
 
-// pipeListener has no socket, so a test with it can use the fake clock of synctest.
-type pipeListener struct {
-	connections chan net.Conn
-	closeOnce   sync.Once
-}
-
-func (l *pipeListener) Accept() (net.Conn, error) {
-	if c, isOpen := <-l.connections; isOpen {
-		return c, nil
-	}
-	return nil, net.ErrClosed
-}
-
-func (l *pipeListener) Close() error {
-	l.closeOnce.Do(func() { close(l.connections) })
-	return nil
-}
-
-func (l *pipeListener) Addr() net.Addr { return new(net.TCPAddr) }
-
+// startPipeServer is startServer for a test with a fake clock.
 func startPipeServer(t *testing.T, requestCount int) *testServer {
-	listener := &pipeListener{connections: make(chan net.Conn)}
-	return serveListener(t, requestCount, listener, func() net.Conn {
-		clientEnd, serverEnd := net.Pipe()
-		listener.connections <- serverEnd
-		return clientEnd
-	})
+	listener := testutil.NewPipeListener()
+	return serveListener(t, requestCount, listener, func() net.Conn { return must.Get(listener.DialContext(t.Context(), "", "")) })
 }
 
 func serveListener(t *testing.T, requestCount int, listener net.Listener, dial func() net.Conn) *testServer {
