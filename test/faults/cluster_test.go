@@ -196,9 +196,11 @@ func (h *harness) waitForBlock(timeout time.Duration) bool {
 func (h *harness) verifyRecovery() {
 	var finalHeight uint64
 	for _, member := range h.cluster.Members {
-		height, err := member.GetHeight(h.t.Context())
-		h.reportError(err)
-		finalHeight = max(finalHeight, height)
+		h.reportError(workload.RetryUntilDone(h.t.Context(), progressTimeout, func() (uint64, error) {
+			height, err := member.GetHeight(h.t.Context()) // A member that lags by a few rounds answers 503.
+			finalHeight = max(finalHeight, height)
+			return 0, err
+		}))
 	}
 	var tasks sync.WaitGroup
 	for _, n := range slices.Concat(h.replicas, h.workers) {

@@ -53,7 +53,7 @@ func (f *fault) rollBackDisks() {
 	snapshot := *f
 	snapshot.name = "restart for a disk snapshot"
 	unlockTargets := snapshot.lockTargets()
-	snapshot.restartTargets((*node).Kill, func() {
+	snapshot.restartTargets((*node).KillWithChildren, func() {
 		for _, n := range f.targets {
 			if isRecent || !devnet.FileExists(n.dataDirectory+suffix) {
 				f.reportError(replaceDirectory(n.dataDirectory+suffix, n.dataDirectory))
