@@ -23,6 +23,7 @@ import (
 	"meridian.example/meridian/internal/tools/devnet"
 	"meridian.example/meridian/internal/tools/leakcheck"
 	"meridian.example/meridian/ledger"
+	"meridian.example/meridian/test/internal/catchuptest"
 )
 
 const (
@@ -87,6 +88,7 @@ func openTestbed(t *testing.T, executable string, memberCount int, parameters le
 		t.Cleanup(func() { testutil.CheckNoCrash(t, member.LogFile) })
 	}
 	t.Cleanup(func() { testutil.RequireSuccess(t, cluster.Close()) })
+	catchuptest.WrapMembers(cluster.Members)
 	b := &testbed{Cluster: cluster, t: t, executable: executable, sizes: newSizeChecker(cluster.Genesis), groups: map[netip.AddrPort]uint8{}}
 	var ports []uint16
 	for _, server := range cluster.Servers {

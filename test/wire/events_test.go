@@ -22,12 +22,15 @@ func (b *testbed) waitForEvent(description string, hasOccurred func(context.Cont
 	return nil
 }
 
-// waitForClientEvents waits for the searches, refusals and collisions of the trial's workloads.
+// waitForClientEvents waits for the batches, searches, refusals and collisions of the trial's workloads.
 func (b *testbed) waitForClientEvents() (err error) {
 	var colliders []*subject
 	for _, s := range b.subjects {
+		if !s.isActive {
+			continue
+		}
+		err = errors.Join(err, b.waitForEvent("an accepted batch at "+s.Name, func(context.Context) bool { return s.batchCount.Load() > 0 }))
 		switch {
-		case !s.isActive:
 		case s.hasSearch:
 			err = errors.Join(err, b.waitForEvent("a search at "+s.Name, func(context.Context) bool { return s.searchCount.Load() > 0 }))
 		case s.maxQueuedEntries > 0:

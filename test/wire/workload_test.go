@@ -9,7 +9,6 @@ import (
 	mathrand "math/rand/v2"
 	"net/http"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -65,7 +64,7 @@ type subject struct {
 	// ids holds the first submissions, which are the first to be sent.
 	ids []ledger.Hash
 
-	refusalCount, searchCount atomic.Int64
+	batchCount, refusalCount, searchCount atomic.Int64
 }
 
 func (s *subject) postBatch(ctx context.Context) error {
@@ -84,6 +83,8 @@ func (s *subject) postBatch(ctx context.Context) error {
 		s.ids = append(s.ids, status.ID)
 	}
 	switch code := client.GetStatusCode(err); {
+	case err == nil:
+		s.batchCount.Add(1)
 	case code == http.StatusTooManyRequests:
 		s.refusalCount.Add(1)
 	case s.isUnexpected(ctx, err):
@@ -108,10 +109,10 @@ func (s *subject) countAttempts(ctx context.Context) (attemptCount, collisionCou
 	return attemptCount, collisionCount, err
 }
 
-// isUnexpected excuses the errors of a node that is down, or that has yet to open its outbox after a crash.
+// isUnexpected excuses the errors of a node that is down, and a request that waits for its node to catch up when ctx ends.
 func (s *subject) isUnexpected(ctx context.Context, err error) bool {
 	code := client.GetStatusCode(err)
-	if s.outageRounds > 0 && code == http.StatusServiceUnavailable && strings.Contains(err.Error(), "the node is starting") {
+	if code == http.StatusServiceUnavailable && ctx.Err() != nil {
 		return false
 	}
 	return err != nil && (code != 0 || ctx.Err() == nil && s.outageRounds == 0)
