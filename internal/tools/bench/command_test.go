@@ -72,9 +72,9 @@ func (w workspace) requireCorrectRun(arguments string) bench.Report {
 	return report
 }
 
+// The two tests with a cluster are not parallel, because other packages share the processors.
 func TestLocalRunWithLostQuorum(t *testing.T) {
 	testutil.SkipIfShort(t)
-	t.Parallel()
 	report := workspace{t, t.TempDir()}.requireCorrectRun("--dir run --api-members 0 --members-per-process 3 --fault kill --fault-target quorum --fault-duration 3s" + loadFlags)
 	if report.VoidRounds == 0 {
 		t.Error("void_rounds is 0, expected the fault to pause rounds")
@@ -82,7 +82,6 @@ func TestLocalRunWithLostQuorum(t *testing.T) {
 }
 
 func TestRunFromSeparateCommands(t *testing.T) {
-	t.Parallel()
 	w := workspace{t, t.TempDir()}
 	var ports devnet.PortReservation
 	t.Cleanup(ports.Release)
