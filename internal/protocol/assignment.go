@@ -49,6 +49,12 @@ func CountPreferredServers(group *ledger.Group) int {
 	return len(group.Workers)
 }
 
+// IsSmallShard reports whether a round should rather lose memberCount members than wait for their ejected worker.
+func IsSmallShard(configuration *ledger.Configuration, memberCount int) bool {
+	const smallShardDivisor = 12
+	return memberCount*smallShardDivisor < len(configuration.Members)
+}
+
 // IsIdleReplica reports whether server is a replica that members choose only after every stand-alone worker.
 func (i *Identity) IsIdleReplica(server ledger.ServerID) bool {
 	group := &i.Configuration.Groups[server.Group]

@@ -14,6 +14,12 @@ import (
 // minOverloadTimeout is the least wait for the remaining lists while most workers are overloaded.
 const minOverloadTimeout = time.Second
 
+// timelyList describes a list that has arrived within the usual timeout.
+type timelyList struct {
+	round     uint64
+	itemCount int
+}
+
 // isForOtherConfiguration reports whether the signer of list is a change behind or
 // ahead of this replica, which is no reason for an alarm.
 func (a *Aggregator) isForOtherConfiguration(list protocol.AuditList) bool {
@@ -27,7 +33,7 @@ func (a *Aggregator) HandleList(list *protocol.AuditList) error {
 		return nil
 	}
 	if parameters := a.Configuration.Parameters; a.Clock.Now().Sub(a.Configuration.RoundStart(r.number)) <= parameters.SubmissionDeadline+protocol.GetListTimeout(parameters) {
-		a.timelyRounds[list.Worker] = r.number
+		a.timelyLists[list.Worker] = timelyList{r.number, list.CountItems()}
 	}
 	if r.bundles[a.Self] != nil {
 		return nil
@@ -86,10 +92,11 @@ func (a *Aggregator) hasEnoughLists(r *round) bool {
 	return lacksOnlyDispensable || waitDuration > timeout
 }
 
-// isDispensable reports whether worker is ejected, and has lost its members or missed the timeout for its previous list.
+// isDispensable reports whether worker is ejected, and has either lost its members, or has few and missed the timeout for its previous list.
 func (a *Aggregator) isDispensable(worker ledger.ServerID, number uint64) bool {
-	timelyRound := a.timelyRounds[worker.Index]
-	return a.IsDrained(worker) || a.IsEjected(worker) && timelyRound != 0 && timelyRound < a.GetSchedule().FindPreviousRound(number) && !a.GetSchedule().IsPaced()
+	latest, isKnown := a.timelyLists[worker.Index]
+	return a.IsDrained(worker) || a.IsEjected(worker) && isKnown && latest.round < a.GetSchedule().FindPreviousRound(number) &&
+		protocol.IsSmallShard(a.Configuration, latest.itemCount) && !a.GetSchedule().IsPaced()
 }
 
 // exchangeBundles sends the group's bundle to the elected aggregators, and ends the audit

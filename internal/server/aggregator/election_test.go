@@ -37,11 +37,13 @@ func TestNoRoundWaitsTwiceForAnEjectedWorker(t *testing.T) {
 		isEjected bool
 		// listAge is the number of rounds since the latest list of slow that has met the timeout.
 		listAge        uint64
+		itemCount      int
 		expectedBundle bool
 	}{
-		"ejected and overdue": {true, 2, true},
-		"ejected and timely":  {true, 1, false},
-		"overdue":             {false, 2, false},
+		"ejected and overdue":        {true, 2, 0, true},
+		"ejected, overdue and large": {true, 2, 1, false},
+		"ejected and timely":         {true, 1, 0, false},
+		"overdue":                    {false, 2, 0, false},
 	} {
 		n := newNetwork(t, 1)
 		n.committee[0] = 1
@@ -49,7 +51,7 @@ func TestNoRoundWaitsTwiceForAnEjectedWorker(t *testing.T) {
 		elected.IsEjected = func(id ledger.ServerID) bool { return id == slow && test.isEjected }
 		age := time.Duration(test.listAge) * configuration.Parameters.RoundDuration
 		n.clock.Adjust(-age)
-		_ = elected.HandleList(&protocol.AuditList{Round: roundNumber - test.listAge, Worker: slow.Index}) // It has no signature.
+		_ = elected.HandleList(&protocol.AuditList{Round: roundNumber - test.listAge, Worker: slow.Index, Items: make([]byte, test.itemCount*protocol.AuditItemSize)}) // It has no signature.
 		n.clock.Adjust(age)
 		n.submitAttempts(3)
 		n.filter = func(p packet) bool { return p.sender != slow || p.message.AuditList == nil }

@@ -109,7 +109,7 @@ func (w *Worker) isRoundDue(number uint64, now time.Time) bool {
 func (w *Worker) isBacklogged(number uint64, now time.Time) bool {
 	configuration, r := w.identity.Configuration, w.rounds[number]
 	// The members of an ejected worker are missing because they leave. In a pause, every server counts as ejected.
-	if r == nil || w.ejected.Contains(w.identity.Self) && w.pausedGroups == 0 {
+	if r == nil || w.ejected.Contains(w.identity.Self) && w.pausedGroups == 0 && protocol.IsSmallShard(configuration, len(w.submitters)) {
 		return false
 	}
 	for laterNumber, later := range w.rounds {
