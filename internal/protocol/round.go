@@ -58,9 +58,11 @@ type SessionStep struct {
 
 // WorkerTable is one slice of the XOR of the accepted shares of Contributors. It stays in its group.
 type WorkerTable struct {
-	_            struct{} `cbor:",toarray"`
-	Round        uint64
-	AcceptedHash ledger.Hash
+	_     struct{} `cbor:",toarray"`
+	Round uint64
+	// ConfigurationSequence is that of the server indices.
+	ConfigurationSequence uint64
+	AcceptedHash          ledger.Hash
 	// Aggregator is the index of the replica that sent the verdicts. Any other recipient is a reducer.
 	Aggregator, SliceIndex uint8
 	Contributors           []uint8

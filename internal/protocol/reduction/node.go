@@ -61,7 +61,8 @@ func (c *contribution) getPart(index int) protocol.WorkerTable {
 func (n *Node) SendTable(aggregator uint8, verdict *protocol.Verdict, table []byte) {
 	route, self := &verdict.Route, n.identity.Self.Index
 	header := protocol.WorkerTable{
-		Round: verdict.Round, AcceptedHash: verdict.AcceptedHash, Aggregator: aggregator, Contributors: []uint8{self}, ContributorCount: route.ContributorCount,
+		Round: verdict.Round, ConfigurationSequence: n.identity.Configuration.Sequence, AcceptedHash: verdict.AcceptedHash,
+		Aggregator: aggregator, Contributors: []uint8{self}, ContributorCount: route.ContributorCount,
 	}
 	if len(route.Reducers) == 0 {
 		header.Cells = table
@@ -101,6 +102,9 @@ func (n *Node) HandleRequest(sender ledger.ServerID, request *protocol.TableRequ
 // this server's own verdict. The caller must bound part.Round.
 func (n *Node) HandlePart(sender ledger.ServerID, part *protocol.WorkerTable, now time.Time) error {
 	group, configuration := n.identity.Self.Group, n.identity.Configuration
+	if part.ConfigurationSequence != configuration.Sequence {
+		return nil // The part has crossed a change, which may have moved its sender.
+	}
 	if sender.Group != group || !slices.Equal(part.Contributors, []uint8{sender.Index}) || !configuration.IsReplica(ledger.ServerID{Group: group, Index: part.Aggregator}) {
 		return fmt.Errorf("table for round %d has Contributors %v and Aggregator %d, expected its sender and a replica of group %d", part.Round, part.Contributors, part.Aggregator, group)
 	}
@@ -110,14 +114,14 @@ func (n *Node) HandlePart(sender ledger.ServerID, part *protocol.WorkerTable, no
 	if index < 0 {
 		index = len(n.sums)
 		n.sums = append(n.sums, &sliceSum{pending: protocol.WorkerTable{
-			Round: part.Round, AcceptedHash: part.AcceptedHash, Aggregator: part.Aggregator, SliceIndex: part.SliceIndex, ContributorCount: part.ContributorCount,
+			Round: part.Round, ConfigurationSequence: configuration.Sequence, AcceptedHash: part.AcceptedHash,
+			Aggregator: part.Aggregator, SliceIndex: part.SliceIndex, ContributorCount: part.ContributorCount,
 		}})
 	}
 	sum := n.sums[index]
 	pending := &sum.pending
 	switch {
 	case part.AcceptedHash != pending.AcceptedHash || part.SliceIndex != pending.SliceIndex || slices.Contains(sum.received, sender.Index),
-		// The table of another configuration may have any size.
 		len(part.Cells) > submission.GetCellGeometry(configuration.Parameters).GetTableSize():
 		return nil
 	case len(pending.Contributors) == 0:

@@ -265,6 +265,7 @@ func TestInvalidPartsAreRefused(t *testing.T) {
 		_, err := g.collector.Add(sender, part, g.now)
 		testutil.RequireErrorContains(t, err, expected)
 	}
+	testutil.RequireSuccess(t, g.nodes[27].HandlePart(sender, &protocol.WorkerTable{ConfigurationSequence: 1, Contributors: []uint8{sender.Index + 1}}, time.Time{}))
 	testutil.RequireErrorContains(t, g.nodes[27].HandlePart(sender, &protocol.WorkerTable{Contributors: []uint8{28}}, g.now), "Contributors [28]")
 	testutil.RequireErrorContains(t, g.nodes[27].HandlePart(sender, &protocol.WorkerTable{Contributors: []uint8{26}, Aggregator: 3}, g.now), "Aggregator 3")
 }
