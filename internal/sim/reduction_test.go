@@ -7,6 +7,7 @@ import (
 
 	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/internal/testutil"
+	"meridian.example/meridian/ledger"
 )
 
 func TestPartitionAmongWorkersVoidsNoRound(t *testing.T) {
@@ -59,6 +60,23 @@ func TestPartitionOfAnIdleReplicaVoidsNoRound(t *testing.T) {
 		after := s.chain.getTip()
 		testutil.RequireEqual(t, "has requested slices", s.result.Coverage["round/table request"] > 0, true)
 		testutil.RequireEqual(t, "blocks and rounds in the partition", [2]uint64{after.Height - before.Height, after.Round - before.Round}, [2]uint64{4, 4})
+		return nil
+	})
+}
+
+// With such short rounds, the wait for the lists ends before the failure is detected.
+func TestReplicaWithoutAListSumsNoSlice(t *testing.T) {
+	size := ledgertest.Options{MemberCount: 6, WorkerCount: 6, Parameters: ledger.DefaultParameters().WithRoundDuration(500 * time.Millisecond)}
+	runSizedScenario(t, size, 0, func(s *simulation) []*machine {
+		s.runUntil(6*time.Second - 10*time.Millisecond)
+		before := s.chain.getTip()
+		replica := slices.DeleteFunc(s.listByGroup(0, RoleReplica), func(m *machine) bool { return m.process.server.GetStatus().IsAggregator })[0]
+		requestCount := s.result.Coverage["round/table request"]
+		injectIsolation(replica, 9*time.Second)
+		s.runUntil(s.now + 2*time.Second)
+		after := s.chain.getTip()
+		testutil.RequireEqual(t, "requests for slices", s.result.Coverage["round/table request"], requestCount)
+		testutil.RequireEqual(t, "blocks and rounds after the failure", [2]uint64{after.Height - before.Height, after.Round - before.Round}, [2]uint64{4, 4})
 		return nil
 	})
 }

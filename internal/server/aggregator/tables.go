@@ -22,7 +22,10 @@ func (a *Aggregator) requestTables(r *round, lists []protocol.AuditList) {
 	}
 	tables := reduction.NewCollector(reduction.CollectorOptions{
 		Identity: a.Identity, Round: r.number, AcceptedHash: r.audit.acceptedHash, Contributors: contributors, Random: a.Random, Send: a.Send,
-		CanReduce: func(id ledger.ServerID) bool { return a.IsReady(id) && !a.IsEjected(id) },
+		CanReduce: func(id ledger.ServerID) bool {
+			_, hasList := r.lists[id.Index] // A failure is detected later than a missing list.
+			return hasList && a.IsReady(id) && !a.IsEjected(id)
+		},
 	})
 	for index, list := range lists {
 		verdict := &protocol.Verdict{
