@@ -104,6 +104,7 @@ and later pages can replace it. [docs/](../docs) describes the product. All revi
 - [Where the time goes](where-the-time-goes.md)
 - [The main job on separate machines](reference-network.md)
 - [The servers at the world load](world-load.md)
+- [The critical path among 90 noisy servers](critical-path.md)
 - [Summing the workers' tables](table-reduction.md)
 - [Constant work: a failure must not add load](constant-work.md)
 - [Datagrams or TCP for distant members](datagrams.md)

@@ -42,7 +42,7 @@ With the first and the fifth change and the slices, the Compact load's candidate
 **How long to wait.** Near the 99th percentile, leaving out another 0.1% of the members costs about 5 ms of p99, if each loses a round. So waiting pays only while more than one member in 5,000
 arrives per millisecond. We considered a larger tolerance without the silence. On a saturated machine parts arrive in a steady stream, and that would have left out the full tolerance in each of three groups.
 
-A member that is slow but meets its deadlines is still waited for, by everybody. That is the price of serving it.
+A member that is slow but meets its deadlines is still waited for, by everybody. That is the price of serving it. [At 10,000 members it was too high](critical-path.md#when-a-worker-closes).
 
 ## The fan-out
 

@@ -1,0 +1,89 @@
+# The critical path among 90 noisy servers
+
+## Problem
+
+In [the world load's second run](reference-network.md#the-third-question-again), half of the workers had collected at 42 ms and the candidate came at 469 ms. The p99 was 3.59 s against a limit of 1.03.
+The report blamed stolen time: it named the last worker of 42 rounds in 89 as a victim of its host. We believed that, and planned to hide slow workers behind speculation.
+**That guess was mostly wrong.** We then listed every round with each server's stage times and counters, and every slow entry with its author and round.
+
+## What each step waited for
+
+| Step | Median, ms | What the rounds showed |
+| --- | ---: | --- |
+| Half of the lists to the last | 170 | In 80 rounds of 90 a list came at 200 to 225 ms, which is the submission deadline, often from one worker on a quiet host. It was waiting for a member |
+| The same, in about a sixth of the rounds | 130 to 250 more | The aggregator waited until its timeout for an ejected worker. That took its leaving members for a backlog, and held its list until the block arrived |
+| Last list to the audit | 25 to 45 | 9 ms of link for the bundles, 6 ms of computing, two messages |
+| Audit to the selection | 64; 23 to 234 | Five messages, of which two involve the slowest worker |
+| Selection to the candidate | 104; 45 to 500 | The floor of 45 to 55 ms is the commitments, 15 ms of link for the sums, and decoding. The rest is the tables. Idle replicas had been ejected, so busy workers summed most slices |
+| Candidate to the first bytes for members | 50 to 75 | Two messages and 30 ms of link. The content could also wait for a sync of the consensus state |
+| The first 130 ms of the fan-out | | Links carried 300 to 650 Mbit/s of datagrams, and later 1,200, which queued the servers' messages |
+
+Computing is not the limit. Under its mutex, an aggregator spent 2 ms on 15 lists, 5 on the bundles, 2 on the slices and 7 on the sums, with 120 members; 10,000 add 6 ms. A collection stopped a quiet
+server for 0.3 ms, and the noisiest for 2 to 3. A worker's profile has no function above 5% but the system calls.
+
+## The slowest entries
+
+| Cause | Share of all entries above 2.5 s | Evidence |
+| --- | ---: | --- |
+| One void round | 1.1% | A worker's host took 2.7 of its 4 cores from the round's start. Its list came at 220 ms, its count sum 700 ms after the verdict and its table 1,450 ms after. The next round was ordered first, and the entries were retried four rounds later |
+| The busiest author's machine | 1.8% | It lost 4 to 6 of 8 cores for 5 s, and saved 2 to 10 records a round instead of 16. The records needed one attempt, so they waited in the node or its client |
+| Others with one attempt | 0.8%, and one machine without a result | Mostly far members on machines with stolen time |
+| Missed rounds | 0.3% | Two attempts |
+| Collisions; the release rule | One entry; no sign | |
+
+**Each of the first two decides the p99 by itself.** A round holds 1.1% of a 45 s run, and the busiest author a tenth. A faster round moves the other 96%.
+The benchmark now records when a node accepted each entry, and can run the busy authors on machines of their own.
+
+## When a worker closes
+
+A member that had missed two early closes in 8 rounds was waited for in the next 64. Among 30,000 connections some such member is always late, so the promise to one member cost all others 130 ms.
+Meanwhile the other workers closed at 40 ms and left out members that came at 60, although the round was waiting anyway.
+
+We had no arrival times of single members. `close_model_test.go` therefore drives 75 real workers' closing rule with drawn ones: 125 machines with bursts of stolen time, and rare stalls of single connections.
+We fitted it by hand until the old rule gave 55, 87 and 203 ms for half, 90% and the last worker with 0.61% missed. The run had 42, 104 and 212 ms, and 0.5 to 0.9% rejected shares. **These are figures of a model.**
+
+| Rule: median and 90th percentile of the last close, ms; missed, % | Few bursts | Like the run | Three times the bursts, and a starved machine | That, at the Compact load |
+| --- | --- | --- | --- | --- |
+| Two misses, then awaited for 64 rounds | 63, 191; 0.41 | 203, 203; 0.61 | 203, 219; 0.72 | 403, 423; 0.38 |
+| Awaited while slow in 2 of the last 8 rounds | 63, 203; 0.43 | 119, 203; 0.63 | 203, 215; 0.83 | 223, 403; 0.54 |
+| In 6 of 8 | 63, 71; 0.45 | 79, 111; 0.69 | 139, 203; 0.94 | 163, 203; 0.61 |
+| And large groups leave nobody out before 60 ms | 71, 79; 0.26 | 83, 111; 0.49 | 139, 203; 0.87 | The same |
+| Before 85 ms | 91, 95; 0.16 | 95, 111; 0.31 | 139, 203; 0.70 | The same |
+| And no silence is needed then | 87, 87; 0.16 | 87, 99; 0.32 | 131, 199; 0.73 | The same |
+| **The silence stays, and the tolerance grows from 1% to 3%** | | **95, 107; 0.31** | | **155, 183; 0.63** |
+
+Commit a58bc11a has the variants. We kept the silence because on a saturated machine parts arrive in a steady stream, which the model lacks.
+
+The costs: on quiet hosts a large group closes up to 50 ms later if any member is missing. At the Compact load with much noise, 0.25% more members miss a round. A member that is always slow first
+loses six rounds instead of two, but then none, where it used to lose two in 66. On one machine the Compact load's p99 was 1.50, 1.57 and 1.53 s with this page's first changes, and 1.52, 1.57 and 1.63 before.
+
+## Smaller changes
+
+| Change | Gain by itself |
+| --- | --- |
+| An ejected worker assumes no backlog, and is not waited for after one overdue list | 130 to 250 ms in all but the first of the rounds above; not measured |
+| That rule only for a worker with under a twelfth of the roster | We first applied it to all. In groups of five with slow aggregator links, the simulator's p99 rose from 4.5 to 6.4 s, because a fifth of the members lost rounds while they left |
+| TCP between servers repeats a segment after 50 ms, on Linux 6.15 and later | One dropped message on loopback took 57 to 61 ms instead of 205 to 212. The tail of the tables looks like such timeouts, but we could not prove that |
+| A replica whose list is missing sums no slice | The round in which a replica dies needs no fallback, which took 115 ms in the simulator. `TestReplicaWithoutAListSumsNoSlice` |
+| The content leaves before the consensus state is synced | One sync, about 2 ms; not measured |
+
+## Not built
+
+| Idea | Why not |
+| --- | --- |
+| Tables before the verdict, and corrections after it | A worker had 2 rejected shares a round, so about 86% would send a correction, which is as large as a table. The second barrier would stay |
+| Rejected shares as the corrections | 50 shares are 3.5 MB. Only the aggregator may see them, so that gains about 25 ms, and a lost worker's 400 would need a second mechanism |
+| A list timeout that follows the peers | Dropping a worker delays 4% of a round's entries by a second. Against a p99 of 1.8 s that equals about 500 ms of waiting, and the timeout is 230 ms after the peers |
+| The aggregator as a fifth reducer | 12 ms, but the selection's messages would queue behind 4.4 MB |
+| Content from the idle replicas | 16% more links, or 60 ms. It needs a further connection for a seventh of the members, and fills the links that sum and order |
+| K = 296, the least that `Derive` accepts | 7.5% fewer bytes, or 32 ms. A backlog would drain a quarter slower |
+| Rounds of 400 ms | K has a fixed part, so the links would be 97% full |
+| Near members first | Their p99 would fall by about 130 ms and the overall one rise by 200. Far members would also get the block too late for a retry two rounds on |
+| A retry in the next round, once all three groups report a miss | 500 ms for 0.3% of the entries. It makes the safety of a retry depend on reports instead of the chain |
+
+## What stands in the way
+
+1. **A worker that stalls between its list and its table voids the round.** That happened once or twice a minute, and once is more than the p99 allows. The cure is a second audit without that worker,
+   in the same round and before any sum has left a group. It needs a spare preparation of the decoys, a second sum from every worker, and a review: the two sums differ by few members.
+2. **The fan-out takes 430 of 500 ms,** and a near member's entry must be ready about 130 ms before its round. With a candidate at 250 ms, that gives near members a p99 of about 1.35 s on perfect hosts.
+3. **The hosts of the members.** No server can help an author whose machine stops.
