@@ -32,5 +32,8 @@ A marked share may still carry attempts. The public half's copy of the lease rul
 
 ## What remains
 
+Withholding a share whose header may be delayed is no longer needed for anonymity. It stays, because it is what raises the member's alarm, and because removing it changes how distant members recover from an overload.
+I have not measured that.
+
 The mark cannot cover a wait that depends on the outbox, such as the scan for a repeated key, or a private process that the host does not schedule. An attacker that times a header to 15 ms before the take
 may still beat a busy writer. Two groups can still choose the participants down to a majority, and dishonest members count.

@@ -96,9 +96,25 @@ The unsplit figures without keys are counted from the changes of recipients, not
 
 One ordering key for all live events beside a list was a wrong reading of the target. Such a key saves one event a round if the shippers differ, so at one event a second its queue never settles: the p99 was 11.7 s.
 
+With protocol 4, the release rule and [one free write beside a list](allowance-leak.md), on three cores: 1.81, 2.20 and 1.74 s for 6 events a second; 308 s for the list; 1.96 s for live records beside it,
+which then took 348 s; 1.50 to 1.71 s for small records, and 1.49 to 1.63 s with keys. On a simulated chain, the list takes 305, 383 and 488 rounds for 300, 1,000 and 2,500 shippers.
+
+## The busiest author's tail
+
+In one run on 6,000 members, the busiest author had a p99 of 7.4 s while the next two had 2.1 and 2.2. Its machine was the last in half of the rounds, mostly with stolen processor time.
+The 6 blocks from height 74 to 79 had only 4 of its records, and left a backlog of 26. The next four carried 8 each, as did four after each of two other stalls. So the release rule held nothing that the allowance could have carried.
+
+| Idea | Why not |
+| --- | --- |
+| Split a backlog of single records, like a list | An event takes about 210 bytes when compressed by itself, so customs needs a quarter of an entry. Each shipper still needs a whole one: 1.25 entries instead of 1, and one more block for the last copy |
+| Release a short personal backlog at once | The network can make the busiest tenth of the roster miss rounds unseen. With four rounds of their time, a table overflows (calculated) |
+| Retry on three groups' reports of a miss, before the block arrives | It saves a round for about half of the misses. Two quiet runs had 1 and 2 retries in 2,400 entries, so their p99 would not move. In noisy runs a retried entry took 5 s, mostly for the stall itself |
+| **Several packs in one entry** (not built) | One event uses 261 of an entry's 771 bytes. Three packs with their own keys would triple the drain, and bring 2,500 shippers within 420 s. It needs a new record format, in which a recipient cannot tell whether the other parts are used |
+
 ## What stands in the way
 
-- **The package did not shrink.** It had 7,400 lines and has 8,100; the aim was 5,000. Merging, resealing, withdrawal and the search for nonces took about 1,400 lines with them, and the planner, the runs and the recovery need more.
+- **A list to 2,500 shippers** needs an entry for each of about 2,450 shippers and 1,020 for the shared stream, which is 434 rounds at 8 writes even without waste. It has 3,758.
+- **The package did not shrink.** It had 7,400 lines and has 8,900, with documents and replication; the aim was 5,000. Merging, resealing, withdrawal and the search for nonces took about 1,400 lines with them, and the planner, the runs and the recovery need more.
   The estimate had counted on deleting the indexes of pruned blocks, the horizons, the markers and the reconciliation of lists, about 2,600 lines. They serve public entries, which carry no tag that their
   author could recognize, and the data of the first two releases. They can go once an attempt has room for such a tag, or once a replicated outbox makes a lost one a rare, explicit event.
 - **Eight writes a round** bound single records to different shippers, since one entry can have only one set of recipients. At Poisson arrivals of 6 a second, the queue alone delays some records by two rounds.
