@@ -225,10 +225,20 @@ func (s *Session) resendBlocks(header protocol.SubmissionHeader) (hasSent bool) 
 	s.worker.mutex.Lock()
 	defer s.worker.mutex.Unlock()
 	retained, fromHeight := s.worker.retained, header.ResendHeight
-	if fromHeight == 0 && header.Stripe.Count > 0 && s.announcedHeight > 0 {
+	if s.worker.identity == nil || len(retained) == 0 {
+		return false
+	}
+	if fromHeight == 0 && s.announcedHeight > 0 {
 		fromHeight = max(s.announcedHeight, header.Height) + 1
 	}
-	if s.worker.identity == nil || len(retained) == 0 || fromHeight < retained[0].height {
+	if latest := retained[len(retained)-1]; header.Stripe.Count == 0 {
+		// If the part's round has been reported, nothing else would answer it before the member's timeout.
+		if hasSent = s.announcedHeight > 0 && latest.height > s.announcedHeight && latest.round >= header.Round; hasSent {
+			s.sendSummary(s.newReport(latest.height), latest, classSurplus)
+		}
+		return hasSent
+	}
+	if fromHeight < retained[0].height {
 		return false
 	}
 	for _, block := range retained {
