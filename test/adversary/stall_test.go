@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"testing"
 
+	"meridian.example/meridian/internal/codec"
 	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/storage/vfs/memfs"
 	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/test/internal/lockstep"
 )
@@ -41,4 +43,21 @@ func TestOverdueMemberKeepsItsWorkersAndNeedsNoCatchUp(t *testing.T) {
 		testutil.RequireEqual(t, "height of the overdue member", c.Members[0].Store().Tip().Height, header.Height)
 		testutil.RequireEqual(t, "workers", fmt.Sprint(listWorkers()), fmt.Sprint(initialWorkers))
 	}
+}
+
+func TestEmptyDiskOnShortChainOpensNoGap(t *testing.T) {
+	t.Parallel()
+	c := lockstep.Start(t, lockstep.Options{MemberCount: 6})
+	c.Members[0].Stop()
+	c.Members[0].Directory = memfs.New(0)
+	c.StartMember(0)
+	c.FilterSent(func(f *lockstep.Frame) {
+		// Without its worker's contents, the member must ask a replica.
+		f.IsDropped = !f.To.IsServer && f.To.Member == 0 && f.Kind == protocol.KindStripe
+		var response protocol.BlockResponse
+		if !f.To.IsServer && f.Kind == protocol.KindBlockResponse && codec.Unmarshal(f.Body, &response) == nil && response.Checkpoint != nil {
+			t.Errorf("the member got a checkpoint of height %d, expected the blocks", response.Height)
+		}
+	})
+	c.RunUntil(4, "the member has stored block 1", func() bool { return c.Members[0].Store().Tip().Height > 0 })
 }
