@@ -114,6 +114,7 @@ and later pages can replace it. [docs/](../docs) describes the product. All revi
 - [A server's work per byte](public-frames.md)
 - [A member's processor time](member-processor-time.md)
 - [A member's wake-ups](member-wakeups.md)
+- [A member that is stalled](stalled-members.md)
 - [Servers on 1 Gbit/s links, and overload](server-links.md)
 - [Members on long lossy links and on slow links](lossy-links.md)
 - [Processor time outside the DPF](processor-time.md)

@@ -292,4 +292,5 @@ Each page has the finder, the symptom, the cause, the fix, the test and the cost
 - [`submit` succeeded for a record that was being cancelled](submit-during-a-cancellation.md)
 - [`until=0001-01-01T00:00:00Z` selected every record](zero-until.md)
 - [`verify` named the wrong configuration, and accepted two branches in one file](disclosure-configurations.md)
+- [A ledger idled for eight rounds after its members started](slow-start.md)
 - [The wire test began before a member had its first blocks](wire-test-start.md)

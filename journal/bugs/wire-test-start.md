@@ -6,8 +6,10 @@ treats that as an error and stopped, so the trial waited three minutes for a sea
 The test started a trial once every member was writable. A member is writable when its tip is current, which can be before it has fetched the blocks below the tip, and 503 is then the documented answer.
 The test now also waits until no member is catching up. Its workloads, limits and analysis are unchanged.
 
-We did not reproduce the failure, and do not know why that member lacked the first block for so long. The run had three cores and rounds of 675 ms. The start of 2,500 members
-has also become slower, 10 to 26 s against 7 to 11 s, which may have the same cause.
+We did not reproduce the failure, and do not know why that member lacked the first block for so long. The run had three cores and rounds of 675 ms.
 
 A model that did not write the change found it as strict for the packets, with one cost: a stall of under three minutes at the start now passes. The search had waited 4.35 s. Its unproven explanation is that a request from
-height 1 gets a checkpoint even on a short chain, so the tip skips ahead and block 1 waits for the backfiller. The cause remains open.
+height 1 gets a checkpoint even on a short chain, so the tip skips ahead and block 1 waits for the backfiller.
+
+That path existed. Only a member that does not know its admission needs the checkpoint, and it now asks for one. Any other gets the blocks on its first connection, which `TestEmptyDiskOnShortChainOpensNoGap`
+checks. A member could also lose a block by [one overdue submission](../stalled-members.md). We cannot tell which of the two that run met. The [slow start of large rosters](slow-start.md) had another cause.

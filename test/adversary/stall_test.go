@@ -22,7 +22,7 @@ func TestOverdueMemberKeepsItsWorkersAndNeedsNoCatchUp(t *testing.T) {
 		}
 		return names
 	}
-	initialWorkers, stalledRound := listWorkers(), c.GetRound() + 2
+	initialWorkers, stalledRound := listWorkers(), c.GetRound()+2
 	startTime, endTime := c.GetInstant(stalledRound-1, 95), c.GetInstant(stalledRound, 80)
 	c.FilterSent(func(f *lockstep.Frame) {
 		if f.From.IsServer {

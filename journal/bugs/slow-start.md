@@ -1,0 +1,12 @@
+# A ledger idled for eight rounds after its members started
+
+**Finder.** 2,500 members needed 10 to 26 s to start instead of 7 to 11, and 6,000 settled after 30 s. Counting the members' states twice a second showed all of them connected
+in round 9, and no share until round 16.
+
+**Cause.** The handshakes saturate one machine, so the workers ask for the fallback schedule, which uses every eighth round. A worker tells its members when that ends, but it knew members
+only by their shares. A process begins with a probe, so new members never heard it.
+
+**Fix.** The notice also goes to sessions that have only probed. `TestEndOfFallbackReachesMemberThatHasOnlyProbed` checks that.
+
+**Result.** With 6,000 members on 32 threads, the ledger settles after 14.8, 17.7 and 18.4 s, against 25.5, 21.2 and 31.3 s in alternating runs. The two commits differ in other changes too.
+What remains is the servers' recovery and election, about 3.5 s, 36,000 handshakes, the probe, and the three full blocks that the benchmark waits for. Dialing standbys later would halve the handshakes, and was not built.

@@ -1,0 +1,41 @@
+# A member that is stalled
+
+## Problem
+
+On the reference network, the slowest entries at the world load came from members' machines that lost processor time to their hosts. Many had one attempt and
+took 4 to 9 s, so they had waited in the outbox. We stopped real members with `SIGSTOP` for 200 to 600 ms at a time, and counted their dials: 41 in 21 s.
+
+A worker sent a block only to the members whose late part had arrived by its release. One that was overdue by a third of a round therefore never got the block:
+
+1. It learned the height from a later report, and waited two thirds of a round for the content.
+2. At its next maintenance it dialed a replica. The handshake pauses the writer, and costs more than verifying a block.
+3. Until then it could verify no later block, so its attempt window closed and it lost further rounds.
+
+No report answered such a part before the next round either. Unless the member had noticed its own stall, its timeout expired, and it changed its worker in all three groups.
+A delay between the send loop and the network, as from a descheduled tunnel, is not noticed.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Send each block to all members of the last few rounds | Members that have changed their worker would get copies just when a link is full. Not built |
+| The member asks for a resend after a stall | It cannot know which frames wait unread in its socket. Not built |
+| **The worker remembers the last height that it sent to a session** | **Chosen.** The next late part releases what the session has missed of the four retained blocks, in the link time that others leave. A worker that sends no content answers with the latest header |
+| Put the round's outcome into that answer | A report with an outcome also confirms a height, which is outdated for an older block. Not built |
+| Take no attempts in a round that is already lost | An overloaded worker may still accept the share, and all would know that it is empty. Not built |
+
+## Results
+
+`meridian bench --members 60 --api-members 4 --peak-rate 200 --rate 30 --duration 25s` on three busy cores. Each of seven real members is stopped for a fifth of the time.
+One executable, with the resend switched off and on alternately. Dials include the connections of API clients.
+
+RESULTS
+
+**Wrong guesses.** We took the 873 members that lagged at the end of the world load for members that could not catch up. All but two machines' members lacked only the last one or two blocks
+before the servers stopped. We also blamed the resend for 3.9 extra rounds of content when distant members return in the simulator. That seed has them without it too:
+the four blocks of its baseline precede the members' switch to spread stripes.
+
+## What stands in the way
+
+A stall longer than the attempt window ends the member's [lease](named-rounds.md). It must then wait for the leases that another process could have taken, which is about four more rounds.
+After pauses of 2.7 and 5 s, a new record took 5 to 12 s, and twice over 20 s, on a host that was too busy for exact figures. The resend does not change that.
