@@ -61,7 +61,7 @@ more than a tenth of a benchmark member's time. On servers, the DPF is the large
 
 ## What stands in the way
 
-Arithmetic is now the smaller part. The public process wakes about 165 times a round, and a wake-up of an idle virtual processor costs 15 to 100 µs.
+Arithmetic is now the smaller part. [A later change](member-wakeups.md#the-monitor-thread) halved what follows. The public process woke about 165 times a round, and a wake-up of an idle virtual processor costs 15 to 100 µs.
 
 | Remaining cost | ms a round | Why it stays |
 | --- | ---: | --- |

@@ -3,7 +3,7 @@
 ## Problem
 
 On the reference network, the slowest entries at the world load came from members' machines that lost processor time to their hosts. Many had one attempt and
-took 4 to 9 s, so they had waited in the outbox. We stopped real members with `SIGSTOP` for 200 to 600 ms at a time, and counted their dials: 41 in 21 s.
+took 4 to 9 s, so they had waited in the outbox. We stopped real members with `SIGSTOP` for 200 to 600 ms at a time, and read the paths that this takes.
 
 A worker sent a block only to the members whose late part had arrived by its release. One that was overdue by a third of a round therefore never got the block:
 
@@ -26,10 +26,19 @@ A delay between the send loop and the network, as from a descheduled tunnel, is 
 
 ## Results
 
-`meridian bench --members 60 --api-members 4 --peak-rate 200 --rate 30 --duration 25s` on three busy cores. Each of seven real members is stopped for a fifth of the time.
-One executable, with the resend switched off and on alternately. Dials include the connections of API clients.
+In the simulator, with the network and load of `TestNoisyHosts`, every fourth member was stopped for a fifth of one minute, in exponential bursts of 300 ms on average. Seeds 0, 1 and 2:
 
-RESULTS
+| Version | p99, s | Maximum, s | Worker changes per member |
+| --- | --- | --- | --- |
+| Before | 3.47, 3.39, 3.44 | 8.2, 6.3, 6.8 | 0.00, 0.04, 0.08 |
+| Resend | 2.88, 2.68, 2.65 | 5.0, 5.0, 4.3 | 0.29, 0.00, 0.04 |
+| Also the answer without content | 2.85, 2.66, 2.58 | 7.3, 4.2, 4.3 | 0.04, 0.08, 0.12 |
+
+A stopped member notices its stall, so the answer gains little there. `TestOverdueMemberKeepsItsWorkersAndNeedsNoCatchUp` has the case that it cannot notice.
+
+Real processes showed less. We stopped seven real members for a fifth of the time, in `meridian bench --members 60 --api-members 4 --peak-rate 200 --rate 30 --duration 25s` on three cores.
+The first pair of runs had a p99 of 2.58 s before and 1.75 s after, with 41 and 22 dials, which include those of API clients. Three later pairs, on an overloaded host, had 2.21, 2.61 and 1.97 s
+against 2.09, 2.38 and 2.22 s, which shows no gain. Their maxima were 2.8 to 3.3 s against 2.5 to 2.6 s.
 
 **Wrong guesses.** We took the 873 members that lagged at the end of the world load for members that could not catch up. All but two machines' members lacked only the last one or two blocks
 before the servers stopped. We also blamed the resend for 3.9 extra rounds of content when distant members return in the simulator. That seed has them without it too:
