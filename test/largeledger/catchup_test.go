@@ -19,26 +19,39 @@ import (
 
 var (
 	absentMember  = flag.Int("absent-member", 0, "member whose data directory BenchmarkCatchUp deletes")
+	executable    = flag.String("executable", "", "the meridian program, if it is built already")
 	commandPrefix = flag.String("command-prefix", "", "words before that member's command, such as 'taskset -c 0-3'")
 )
 
-// BenchmarkCatchUp times a member of -cluster that has missed the whole chain.
-func BenchmarkCatchUp(b *testing.B) {
+// startCluster runs -cluster until the benchmark ends.
+func startCluster(b *testing.B) (context.Context, *devnet.Cluster) {
 	if *clusterDirectory == "" {
 		b.Skip("-cluster is not set")
 	}
-	ctx, cancel := context.WithTimeout(b.Context(), time.Hour)
-	defer cancel()
-	cluster, err := devnet.Open(*clusterDirectory, devnet.Options{Executable: testutil.BuildExecutable(b)})
-	testutil.RequireSuccess(b, err)
-	for _, member := range cluster.Members {
-		defer testutil.CheckNoCrash(b, member.LogFile)
+	if *executable == "" {
+		*executable = testutil.BuildExecutable(b)
+		b.Cleanup(func() { *executable = "" })
 	}
-	defer cluster.Close()
+	ctx, cancel := context.WithTimeout(b.Context(), time.Hour)
+	b.Cleanup(cancel)
+	cluster, err := devnet.Open(*clusterDirectory, devnet.Options{Executable: *executable})
+	testutil.RequireSuccess(b, err)
+	b.Cleanup(func() {
+		testutil.RequireSuccess(b, cluster.Close())
+		for _, member := range cluster.Members {
+			testutil.CheckNoCrash(b, member.LogFile)
+		}
+	})
 	testutil.RequireSuccess(b, cluster.Start())
 	testutil.RequireSuccess(b, cluster.WaitUntilReady(ctx))
+	return ctx, cluster
+}
+
+// BenchmarkCatchUp times a member of -cluster that has missed the whole chain.
+func BenchmarkCatchUp(b *testing.B) {
+	ctx, cluster := startCluster(b)
 	member := cluster.Members[*absentMember]
-	testutil.RequireSuccess(b, member.Kill())
+	testutil.RequireSuccess(b, member.KillWithChildren())
 	testutil.RequireSuccess(b, os.RemoveAll(getLedgerPath(member.NodeFiles)))
 	for _, name := range []string{"inbox", "sent"} {
 		testutil.RequireSuccess(b, os.RemoveAll(filepath.Join(member.DataDirectory, name)))
