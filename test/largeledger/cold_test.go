@@ -38,8 +38,9 @@ func BenchmarkColdArchive(b *testing.B) {
 	keeper := new(cold.Keeper)
 	keeper.Bucket = must.Get(cold.OpenBucket(cmp.Or(*archiveLocation, b.TempDir()), *archiveCredentials))
 	retainedCount := must.Get(store.OpenReadOnly(directory, genesis)).Tip().Height / 8
-	keeper.Window = must.Get(store.Open(directory, store.Options{Genesis: genesis, RetainBlocks: retainedCount, GetPruneLimit: keeper.GetPruneLimit}))
-	defer keeper.Window.Close()
+	options := store.Options{Genesis: genesis, RetainBlocks: retainedCount, GetPruneLimit: keeper.GetPruneLimit}
+	keeper.Window = must.Get(store.Open(directory, options))
+	defer func() { testutil.RequireSuccess(b, keeper.Window.Close()) }()
 	blockSize := len(must.Get(keeper.Window.ReadEncoded(1, 0))[0])
 	measureRate := func(unit string, run func() (blockCount uint64)) {
 		startTime := time.Now()
@@ -51,7 +52,9 @@ func BenchmarkColdArchive(b *testing.B) {
 		}
 		return keeper.GetPruneLimit()
 	})
-	testutil.RequireSuccess(b, keeper.Window.Sync())
+	testutil.RequireSuccess(b, keeper.Window.Close())
+	keeper.Window = must.Get(store.Open(directory, options)) // That prunes the archived segments.
+	testutil.RequireEqual(b, "the window is pruned", keeper.Window.FirstHeight() > 1, true)
 	measureRate("check-MB/s", func() uint64 {
 		report := must.Get(keeper.Verify(b.Context()))
 		testutil.RequireEqual(b, "damaged ranges", len(report.Damage), 0)

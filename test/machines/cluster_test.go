@@ -8,8 +8,10 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -25,12 +27,15 @@ const (
 	machineCount = 3
 	// hangTimeout only ends a step that makes no progress.
 	hangTimeout = 4 * time.Minute
+	// roundProcessorTime is what one cluster needs for a round. With less, the ledger holds lists back for minutes.
+	roundProcessorTime = 450 * time.Millisecond
 )
 
 var (
-	roundDuration  = flag.Duration("round", 500*time.Millisecond, "duration of a round")
+	roundDuration  = flag.Duration("round", 0, "duration of a round; the default is 500 ms, or up to 1 s beside other load")
 	executableFlag = flag.String("executable", "", "the meridian program, if it is built already")
 	printsLogs     = flag.Bool("print-logs", false, "print the machines' logs after a success too")
+	scaleOnce      sync.Once
 )
 
 // memberTest has a cluster whose member 0 has three machines. Member 1 is its counterparty.
@@ -49,6 +54,11 @@ func newMemberTest(t testing.TB) *memberTest {
 	if executable == "" {
 		executable = testutil.BuildExecutable(t)
 	}
+	scaleOnce.Do(func() {
+		if *roundDuration == 0 { // One cluster runs on each processor.
+			*roundDuration = testutil.ScaleRoundDuration(t, 500*time.Millisecond, time.Duration(runtime.GOMAXPROCS(0))*roundProcessorTime)
+		}
+	})
 	shape := devnet.DefaultShape()
 	shape.MemberCount, shape.MachineCount, shape.Parameters = 3, machineCount, shape.Parameters.WithRoundDuration(*roundDuration)
 	m := &memberTest{TB: t, Cluster: must.Get(devnet.Open(t.TempDir(), devnet.Options{Shape: shape, Executable: executable}))}
