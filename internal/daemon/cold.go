@@ -24,6 +24,7 @@ import (
 	"meridian.example/meridian/internal/storage/cold"
 	"meridian.example/meridian/internal/storage/datadir"
 	"meridian.example/meridian/internal/storage/store"
+	"meridian.example/meridian/ledger"
 )
 
 const (
@@ -31,8 +32,11 @@ const (
 	defaultWindowGigabytes = 100
 	archivePollInterval    = time.Second
 	scrubInterval          = time.Minute
-	fetchPollInterval      = 25 * time.Millisecond
-	fetchTimeout           = 15 * time.Second
+	// fetchPollInterval limits a refill to half of a link of 1 Gbit/s.
+	fetchPollInterval = 25 * time.Millisecond
+	// maxFetchSize ends a fetch, whose blocks are not verified yet.
+	maxFetchSize = 32 << 20
+	fetchTimeout = 15 * time.Second
 )
 
 // prepareArchive returns the keeper of the archive in settings, and the options of the window that it permits to prune.
@@ -71,8 +75,9 @@ func createDefaultArchive(settings *config.ServerSettings) error {
 }
 
 // newBlockFetch returns a cold.Keeper's Fetch. It has its own connection, so it never delays the replica's catch-up.
+// It asks one replica for the whole rest of an object, because each may have to load that from its own archive.
 func newBlockFetch(node *server.Server, options server.Options) func(context.Context, uint64) ([][]byte, error) {
-	return func(ctx context.Context, height uint64) ([][]byte, error) {
+	return func(ctx context.Context, height uint64) (blocks [][]byte, _ error) {
 		responses := make(chan [][]byte, 1)
 		fetcher := catchup.NewFetcher(catchup.FetcherOptions{
 			Host: options.Host, Logger: options.Logger, Keys: options.Keyring.SigningKeys, BootstrapAddresses: options.BootstrapAddresses, Seed: rand.Uint64(),
@@ -86,16 +91,26 @@ func newBlockFetch(node *server.Server, options server.Options) func(context.Con
 		defer fetcher.Close()
 		ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 		defer cancel()
-		for {
-			fetcher.Poll(node.GetStatus().Tip.Configuration, &protocol.BlockRequest{FromHeight: height, MaxCount: cold.ObjectSpan})
+		ticker := time.NewTicker(fetchPollInterval)
+		defer ticker.Stop()
+		for endHeight, size := (cold.GetObjectIndex(height)+1)*cold.ObjectSpan+1, 0; height < endHeight && size < maxFetchSize; {
+			fetcher.Poll(node.GetStatus().Tip.Configuration, &protocol.BlockRequest{FromHeight: height, MaxCount: endHeight - height})
 			select {
-			case blocks := <-responses:
-				return blocks, nil
 			case <-ctx.Done():
-				return nil, ctx.Err()
-			case <-time.After(fetchPollInterval):
+				return blocks, ctx.Err()
+			case <-ticker.C:
+			}
+			if len(responses) == 0 {
+				continue
+			}
+			for _, encoded := range <-responses {
+				// Two replicas can answer one request.
+				if block := new(ledger.Block); block.UnmarshalBinaryNoCopy(encoded) == nil && block.Header.Height == height {
+					blocks, height, size = append(blocks, encoded), height+1, size+len(encoded)
+				}
 			}
 		}
+		return blocks, nil
 	}
 }
 

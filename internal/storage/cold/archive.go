@@ -12,6 +12,7 @@ import (
 	"io"
 	"io/fs"
 	"path"
+	"sync"
 	"syscall"
 	"time"
 
@@ -26,6 +27,8 @@ const (
 	// objectsPerDirectory bounds the size of a listing.
 	objectsPerDirectory = 1 << 15
 	transferTimeout     = time.Minute
+	// maxConcurrentReadCount bounds the objects that Verify holds in memory.
+	maxConcurrentReadCount = 8
 )
 
 // ErrDamaged reports an object that is missing or is not a part of the chain. Any other error of a read may be transient.
@@ -136,7 +139,11 @@ func readFrame(input *bufio.Reader) (payload []byte, _ error) {
 
 // writeObject succeeds only if it has read the same blocks back.
 func (a Archive) writeObject(ctx context.Context, index uint64, content *object) error {
-	var data []byte
+	size := 0
+	for _, encoded := range content.encodings {
+		size += framing.HeaderSize + len(encoded)
+	}
+	data := make([]byte, 0, size)
 	for offset, encoded := range content.encodings {
 		data = store.BlockFormat.Append(data, getFirstHeight(index)+uint64(offset), encoded)
 	}
@@ -161,13 +168,40 @@ func (a Archive) ReadBlocks(ctx context.Context, height uint64) ([]*ledger.Block
 	return content.blocks[(height-1)%ObjectSpan:], nil
 }
 
+// objectRead is the result of one readObject.
+type objectRead struct {
+	content *object
+	err     error
+}
+
+// readObjects concurrently reads one or more objects from firstIndex on. They end before a change of the configuration,
+// because the window replays all changes to return to an earlier one.
+func (a Archive) readObjects(ctx context.Context, firstIndex uint64) []objectRead {
+	countChanges := func(height uint64) int { return len(a.Window.GetTransitions(height)) }
+	count := min(maxConcurrentReadCount, a.CountObjects()-firstIndex)
+	for count > 1 && countChanges(getLastHeight(firstIndex+count-1)) > countChanges(getFirstHeight(firstIndex)-1) {
+		count--
+	}
+	reads := make([]objectRead, count)
+	var readers sync.WaitGroup
+	for offset := range count {
+		readers.Go(func() { reads[offset].content, reads[offset].err = a.readObject(ctx, firstIndex+offset) })
+	}
+	readers.Wait()
+	return reads
+}
+
 // Verify checks every object below the window, and that they form one chain from the genesis to the window.
 // It fails if the bucket is unreachable.
 func (a Archive) Verify(ctx context.Context) (report store.Report, _ error) {
 	report.FirstHeight = 1
 	previousHash, isPreviousKnown := a.Window.Genesis().LedgerID(), true
-	for index := uint64(0); index < a.CountObjects(); index++ {
-		content, err := a.readObject(ctx, index)
+	var reads []objectRead
+	for index := uint64(0); index < a.CountObjects(); index, reads = index+1, reads[1:] {
+		if len(reads) == 0 {
+			reads = a.readObjects(ctx, index)
+		}
+		content, err := reads[0].content, reads[0].err
 		if err == nil && isPreviousKnown && content.blocks[0].Header.PreviousHash != previousHash {
 			err = fmt.Errorf("%w: %s does not extend the previous object", ErrDamaged, a.getKey(index))
 		}

@@ -152,13 +152,16 @@ func (s *Store) Repair(block *ledger.Block) error {
 // VerifyEarlierBlock checks the certificate and the body of a block up to the tip, which may be
 // pruned, and its links to the adjacent blocks that are readable.
 func (s *Store) VerifyEarlierBlock(block *ledger.Block) error {
-	s.verifierMutex.Lock()
-	defer s.verifierMutex.Unlock()
 	header, tip := &block.Header, s.Tip()
+	s.verifierMutex.Lock()
 	if header.ConfigurationHash == tip.Configuration.Hash() {
 		s.verifier.position = tip
 	}
-	if err := s.verifier.verifyBlock(block, s.GetTransitions(header.Height)); err != nil {
+	configuration, err := s.verifier.findConfiguration(header, s.GetTransitions(header.Height))
+	s.verifierMutex.Unlock()
+	if err != nil {
+		return err
+	} else if err := verifyCertifiedBlock(block, configuration); err != nil {
 		return err
 	}
 	expectedHash := header.PreviousHash

@@ -89,26 +89,38 @@ type blockVerifier struct {
 
 // verifyBlock checks the body of block, and its certificate under the
 // configuration that the verified transitions put in force at its height.
-func (v *blockVerifier) verifyBlock(block *ledger.Block, transitions []*ledger.Block) (err error) {
-	header := &block.Header
+func (v *blockVerifier) verifyBlock(block *ledger.Block, transitions []*ledger.Block) error {
+	configuration, err := v.findConfiguration(&block.Header, transitions)
+	if err != nil {
+		return err
+	}
+	return verifyCertifiedBlock(block, configuration)
+}
+
+// findConfiguration returns the one that is in force at header, and that it names.
+func (v *blockVerifier) findConfiguration(header *ledger.Header, transitions []*ledger.Block) (_ *ledger.Configuration, err error) {
 	transitions = selectTransitions(transitions, header.Height-1)
 	expectedHash := v.genesis.Configuration.Hash()
 	if len(transitions) > 0 {
 		expectedHash = transitions[len(transitions)-1].Header.NextConfigurationHash
 	}
 	if header.ConfigurationHash != expectedHash {
-		return fmt.Errorf("block %d has configuration_hash %s, expected %s", header.Height, header.ConfigurationHash, expectedHash)
+		return nil, fmt.Errorf("block %d has configuration_hash %s, expected %s", header.Height, header.ConfigurationHash, expectedHash)
 	}
 	if v.position.Configuration == nil || v.position.Configuration.Sequence > uint64(len(transitions)) {
 		v.position = v.genesis.Tip()
 	}
 	for _, transition := range transitions[v.position.Configuration.Sequence:] {
 		if v.position, err = v.position.ApplyTransition(transition); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	if err := block.Certificate.Verify(v.position.Configuration, header.Hash()); err != nil {
-		return fmt.Errorf("block %d: %w", header.Height, err)
+	return v.position.Configuration, nil
+}
+
+func verifyCertifiedBlock(block *ledger.Block, configuration *ledger.Configuration) error {
+	if err := block.Certificate.Verify(configuration, block.Header.Hash()); err != nil {
+		return fmt.Errorf("block %d: %w", block.Header.Height, err)
 	}
 	return block.VerifyBody()
 }
