@@ -226,6 +226,9 @@ func (l *MachineLink) receiveDatagrams() {
 				l.options.Queues.Incoming[peer.index].Push(&datagram) // A stream needs reordered data, and ignores replays.
 				if now := getLinkTime(); peer.replayFilter.Accept(now, binary.BigEndian.Uint64(plaintext[3:]), binary.BigEndian.Uint64(plaintext[11:])) {
 					peer.received.Store(uint64(now.Microseconds())<<8 | uint64(plaintext[0]))
+					if machines.Flags(plaintext[0])&machines.FlagFailed == 0 {
+						l.options.Queues.PeerHeartbeats[peer.index].Send()
+					}
 				}
 			}
 		}

@@ -12,11 +12,14 @@ const (
 	heartbeatTimeout = 10 * time.Second
 )
 
-// Heartbeat counts the private half's successful probes. It holds no pointers.
+// Heartbeat counts the signs of life that one half of a member passes to the other. It holds no pointers.
 type Heartbeat struct{ count atomic.Uint64 }
 
-// Send is called each HeartbeatInterval, whether or not the member has requests.
+// Send must not depend on whether the member has requests.
 func (h *Heartbeat) Send() { h.count.Add(1) }
+
+// GetCount returns the number of calls of Send.
+func (h *Heartbeat) GetCount() uint64 { return h.count.Load() }
 
 // Watchdog detects that a Heartbeat has stopped. It is not safe for concurrent use.
 type Watchdog struct {
@@ -28,7 +31,7 @@ type Watchdog struct {
 // HasExpired must be called several times a second, with a monotonic time.
 func (w *Watchdog) HasExpired(heartbeat *Heartbeat, now time.Duration) bool {
 	w.silence, w.checkTime = w.silence+min(now-w.checkTime, silenceTimeout), now
-	if count := heartbeat.count.Load(); count != w.count {
+	if count := heartbeat.GetCount(); count != w.count {
 		w.count, w.silence = count, 0
 	}
 	return w.silence > heartbeatTimeout

@@ -32,7 +32,9 @@ type Queue struct {
 // Queues has the queues to and from each other machine.
 type Queues struct {
 	Outgoing, Incoming [MaxCount]Queue
-	Heartbeat          Heartbeat
+	// Heartbeat is that of this machine's private half. PeerHeartbeats has one for each recent datagram without FlagFailed.
+	Heartbeat      Heartbeat
+	PeerHeartbeats [MaxCount]Heartbeat
 }
 
 // GetLength returns the number of queued datagrams.

@@ -71,6 +71,8 @@ type network struct {
 
 	mutex   sync.Mutex
 	streams []*Stream // nil for this machine
+	// heartbeatCounts are the latest of queues.PeerHeartbeats.
+	heartbeatCounts [MaxMachineCount]uint64
 }
 
 func newNetwork(options *NodeOptions) *network {
@@ -128,6 +130,10 @@ func (n *network) moveDatagrams(datagram *machines.Datagram) {
 			if stream.HandleDatagram(datagram.Data[:datagram.Size], now); datagram.Size > streamHeaderSize {
 				sendSignal(n.input)
 			}
+		}
+		if count := n.queues.PeerHeartbeats[index].GetCount(); count != n.heartbeatCounts[index] {
+			n.heartbeatCounts[index] = count
+			stream.HandleHeartbeat(now)
 		}
 		queueLength := n.queueLength
 		if hasFailed {

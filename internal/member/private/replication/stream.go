@@ -17,6 +17,9 @@ const (
 
 	// sessionTimeout ends a session whose peer is silent. keepAliveInterval prevents that.
 	sessionTimeout, keepAliveInterval = 2 * time.Second, 50 * time.Millisecond
+	// A peer whose machine has sent a heartbeat within heartbeatValidity is only slow, for up to maxStallDuration. Its
+	// private process has a low priority, and the end of a session fails the requests in flight.
+	heartbeatValidity, maxStallDuration = 500 * time.Millisecond, 12 * time.Second
 	// retransmissionTimeout repeats the unacknowledged bytes if no later datagram has shown their loss.
 	retransmissionTimeout = 250 * time.Millisecond
 	// acknowledgmentDelay lets an answer carry the acknowledgment, which would otherwise take its instant on the link.
@@ -36,6 +39,9 @@ type Stream struct {
 	isEstablished     bool
 	sessionCount      uint64
 	receiveTime       time.Duration
+	// heartbeatEnd is when the latest heartbeat expires. hasOtherSession means that the peer may have begun one since receiveTime.
+	heartbeatEnd    time.Duration
+	hasOtherSession bool
 
 	// output holds the bytes from acknowledgedOffset on, and sentOffset is the next to send.
 	output                         []byte
@@ -100,7 +106,8 @@ func (s *Stream) GetBacklogSize() int { return len(s.output) }
 
 // FillDatagram writes the next datagram into buffer, and returns its size, or 0 if none is due.
 func (s *Stream) FillDatagram(buffer []byte, now time.Duration) int {
-	if s.isEstablished && now-s.receiveTime > sessionTimeout {
+	isOnlySlow := now < s.heartbeatEnd && !s.hasOtherSession && now-s.receiveTime < maxStallDuration
+	if s.isEstablished && now-s.receiveTime > sessionTimeout && !isOnlySlow {
 		s.endSession()
 	}
 	if s.sentOffset == s.acknowledgedOffset {
@@ -122,6 +129,9 @@ func (s *Stream) FillDatagram(buffer []byte, now time.Duration) int {
 	return streamHeaderSize + size
 }
 
+// HandleHeartbeat notes that the peer's machine runs.
+func (s *Stream) HandleHeartbeat(now time.Duration) { s.heartbeatEnd = now + heartbeatValidity }
+
 // HandleDatagram applies a result of the peer's FillDatagram.
 func (s *Stream) HandleDatagram(datagram []byte, now time.Duration) {
 	if len(datagram) < streamHeaderSize {
@@ -137,7 +147,7 @@ func (s *Stream) HandleDatagram(datagram []byte, now time.Duration) {
 			s.sessionCount++
 		}
 	}
-	if senderID != s.remoteID || receiverID != s.localID {
+	if s.hasOtherSession = senderID != s.remoteID || receiverID != s.localID; s.hasOtherSession {
 		return
 	}
 	s.receiveTime = now
