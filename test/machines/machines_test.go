@@ -174,13 +174,17 @@ func TestMemberOutlivesEachOfItsMachines(t *testing.T) {
 	m.waitForRoles(machineCount)
 	w.checkRecords(machineCount)
 	for _, machine := range m.Machines {
-		for _, alarm := range callUntilAnswered(m, "the health is read", machine.Client.GetHealth).Alarms {
-			// A saturated host can stall a machine for longer than a session's timeout, which the first two alarms then report.
+		m.waitUntil("the alarms of a stall have ended", func(context.Context) bool {
+			alarms := slices.DeleteFunc(callUntilAnswered(m, "the health is read", machine.Client.GetHealth).Alarms, func(alarm client.Alarm) bool {
+				return alarm.Kind != "duplicate_key" && alarm.Kind != "replication" && alarm.Kind != "outbox"
+			})
+			// A saturated host can stall a machine for longer than a session's timeout. Only the count of leaders then stays an alarm.
 			hasStalled := m.countLogLines(machineCount, sessionEndMessage) > sessionEndCount
-			if (alarm.Kind == "duplicate_key" || alarm.Kind == "replication") && !hasStalled || alarm.Kind == "outbox" {
-				t.Errorf("%s has the alarm %+v", machine.Name, alarm)
+			if len(alarms) > 0 && !hasStalled || slices.ContainsFunc(alarms, func(alarm client.Alarm) bool { return alarm.Kind == "outbox" }) {
+				t.Fatalf("%s has the alarms %+v", machine.Name, alarms)
 			}
-		}
+			return !slices.ContainsFunc(alarms, func(alarm client.Alarm) bool { return !strings.Contains(alarm.Message, "leaders within") })
+		})
 	}
 }
 

@@ -89,8 +89,9 @@ func TestUnrelatedNodeBesideTwoMachinesStandsDown(t *testing.T) {
 	unrelated := m.Machines[2]
 	m.startAllExcept(unrelated)
 	// Only a leader that a saturated host has stalled may be replaced. The trial is then repeated.
+	const maxTrialCount = 3
 	var leaderIndex, finalIndex int
-	m.waitUntil("a trial has no stall of the leader", func(context.Context) bool {
+	for trialIndex, hasStalled := 0, true; hasStalled; trialIndex++ {
 		m.requireSuccess(unrelated.KillWithChildren())
 		stallCount := m.countLogLines(2, string(machines.CauseSilence))
 		leaderIndex = m.waitForRoles(2)
@@ -106,8 +107,9 @@ func TestUnrelatedNodeBesideTwoMachinesStandsDown(t *testing.T) {
 			}))
 		}
 		finalIndex = m.waitForRoles(2)
-		return m.countLogLines(2, string(machines.CauseSilence)) == stallCount
-	})
+		hasStalled = m.countLogLines(2, string(machines.CauseSilence)) > stallCount
+		testutil.RequireEqual(t, "the leader has stalled in every trial", hasStalled && trialIndex == maxTrialCount-1, false)
+	}
 	testutil.RequireEqual(t, "leader", finalIndex, leaderIndex)
 	testutil.RequireEqual(t, "the unrelated node is writable", callUntilAnswered(m, "the health is read", unrelated.Client.GetHealth).IsWritable, false)
 }
