@@ -23,11 +23,42 @@ The new writer then waits for the earlier lease, as after any absence, and reads
 
 Servers need 4 rounds to give up on a silent process, and the others then wait 7 more. So a machine that hears nothing from the chosen one for 0.5 s
 *preempts*, with an incarnation that the servers prefer. That rule (`machines.Succession`) is in the public half, and reads only the link's flags.
-Whoever drops or replays datagrams can cause or prevent a preemption. A review caused 119 in 10 minutes, which muted the member, so a process now
-preempts at once at most twice in 5 minutes, and frequent changes raise an alarm. Beyond that limit it waits 15 s: the servers would keep an isolated leader for ever.
+Whoever drops datagrams can cause a preemption, and each mutes the member for some rounds. A review caused 119 in 10 minutes with cuts of 0.6 s. A process therefore
+preempts at once at most twice in 5 minutes, and frequent changes raise an alarm. Beyond that limit it first waited 15 s, which made the ninth failover in a row take 20.9 s.
+It now waits 1.5 s. Short losses still cause nothing. Longer cuts can repeat preemptions, but the long wait had bought little against them: whoever cuts the whole link stops the member's input, under the same alarm.
 A thawed leader at first campaigned before it had heard its successor. It now needs a choice by the servers that follows the successor's epoch.
 
 A follower reads its member's entries in each block up to the leader's *watermark*, so its `sent` archive stays current and a takeover reads few blocks.
+
+## A leader that the servers still accept
+
+With a failing disk or a hung private process, the public half goes on sending shares, so nothing replaced that leader. The cure sends a private fact to the network, since a failover is observable.
+
+| Signal | Assessment |
+| --- | --- |
+| A request's write fails | Rejected: the failover would show when the member wrote |
+| The replication loop makes progress | Rejected: a large merge stalls it |
+| **A write and sync of one byte each second, from a goroutine of its own** | Chosen. It is the same on an idle member, and starts before the outbox is opened, whose size would otherwise show |
+| A full disk fails that probe | Rejected: a large outbox or an upload can fill the disk |
+| A timeout of 4 s, which meets the 8 s of other failovers | Rejected for 10 s: private load can delay a sync or a low-priority process by seconds |
+
+So these failovers take 12.5 to 15.4 s, a full disk causes none, and neither does a deadlock in the writer alone. A failed machine also ends its sessions, because its loop may hang with an outdated status.
+
+The same low priority ended sessions by chance: with three clusters on three cores, a private process stalled for the 2 s of the timeout, and a forwarded request got 500.
+A session now lasts for up to 12 s while the peer's public half is heard.
+
+## Histories
+
+A machine can run by itself and return. Outboxes compare the identity of their last submissions. The file of subscriptions had only a counter, so such a machine confirmed changes that it did not store, or replaced the others' cursors.
+
+| Option | Assessment |
+| --- | --- |
+| Merge both files, with the higher cursor | Needs tombstones for ever, and a rule for one name with two filters. The outbox would be refused anyway |
+| A hash chain | Proves ancestry only with all versions in between |
+| **A random branch ID for each process's consecutive changes, and the last 32 in the file** | Chosen. A machine that has missed more is refused too, which is safe |
+
+A failed change ends its branch, since a machine that then runs by itself may apply it. A leader also refuses a follower that has more than its state and its pending proposal.
+The outbox had that check only for an established leader, so such a follower could be the second copy that established one.
 
 ## An unrelated second node
 
@@ -41,15 +72,17 @@ TCP's acknowledgments and retransmissions would depend on the load, so the link 
 retransmission are in the private half, inside the padding. The first version wrote to both peers 60 to 120 µs apart, and that gap had an AUC of 0.539
 between busy and idle periods. Peers now take turns.
 
+Flags were authenticated but could be replayed. A counter would not survive a restart, and a handshake would add packets. Each datagram instead has its sender's clock after a random base, and echoes the receiver's latest.
+Flags count only with an echo that is under a second old and later than the last. That costs 16 of 1,328 bytes. As a side effect, a leader that can send but not receive is now replaced.
+
 ## Measurements
 
 All processes on one host, with 1-second rounds: `BenchmarkFailover` and `BenchmarkAcknowledgement` of `test/machines`.
 
-| Nine faults of the leader in two minutes | Until another machine accepts a post | Until its recipient has it |
+| Twelve faults of the leader in two minutes, one run | Until another machine accepts a post | Until its recipient has it |
 | --- | --- | --- |
-| Three kills and three freezes | 3.1 to 3.3 s | 3.9 to 5.0 s |
-| Two partitions | 3.1, 3.2 s | 5.1, 6.0 s; once 7.0 s in another run |
-| The third, beyond the limit of preemptions | 17.2 s | 20.9 s |
+| Four kills and four freezes | 3.2 to 3.3 s | 3.9 to 6.0 s |
+| Four partitions | 3.0 to 3.3 s | 5.9 to 6.1 s |
 
 | One run, 200 posts each | One machine | Leader | Follower |
 | --- | --- | --- | --- |
@@ -59,10 +92,14 @@ All processes on one host, with 1-second rounds: `BenchmarkFailover` and `Benchm
 | The same on a private link | 0.41 | 0.56 | 0.46 |
 | Cores | 0.03 | 0.20 | 0.19 |
 
-The leader acknowledged a document of 16.7 MB after 85 s. In 1,000 pairs of busy and idle periods, the link's four features had AUCs of 0.498 to 0.502.
+The link carries an incompressible document of 16 MiB in 66 s at best. The leader took 83 s, and once 103 s, because its queue of two datagrams ran empty whenever the gate closed.
+With 20 during a backlog it takes 73 s (`BenchmarkDocument`, one run each). The rest is the syncs between two chunks. Only a higher constant rate or a private link would change the scale, and the ledger needs 91 minutes for that document.
+An earlier run with the longer queue ended in status 500 on a saturated host. Its log was lost, so a stalled session is only the likely cause.
+
+In 1,000 pairs of busy and idle periods, the link's four features had AUCs of 0.498 to 0.502.
 A planted delay of 0.4 ms gave 0.559, and was detected in 120 pairs. One of 0.2 ms, to one peer only, gave 0.515, which the test's bound of 0.52 tolerates.
 
-Not tested: separate hosts, and a real power loss. When a whole ledger starts, a follower can log `duplicate_key` for a second.
+An isolated leader logs `duplicate_key` once it is replaced.
 
 ## Tests
 
@@ -70,3 +107,8 @@ Not tested: separate hosts, and a real power loss. When a whole ledger starts, a
 The writer's `TestRandomFailoversLoseAndRepeatNothing` does the same to two writers. It found that a follower forgot packs and runs too early, which left
 records `submitted` there, and once broke the order after a takeover. The watermark now names the open runs.
 `test/machines` follows the manual on real processes under load. `TestMachineLink` in `test/wire` compares the link in busy and idle periods, and detects a planted delay.
+`TestMachinesOnSeparateHosts` runs the same workload against nodes elsewhere.
+
+One process test failed twice in CI, since it killed the leader before any cursor had to be acknowledged: a read of the subscription waits for a round, and a third of the requests went to a machine that never ran.
+The workload now also checks that no reply is skipped, and no product bug showed there. Running two clusters on one core then showed what else the tests had assumed: no 503, no change of roles between two requests,
+and no request that outlives its client. It also showed [a real bug](bugs/follower-forgets-a-pack.md). With half a core, the release rule held a list for over four minutes, so the tests lengthen their rounds beside other load.

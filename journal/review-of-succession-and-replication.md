@@ -10,7 +10,7 @@ Three findings have a deterministic in-process test. No process test, simulator 
 
 ## Findings
 
-The first is fixed, and [the second](bugs/entry-of-a-replaced-round.md). The others are [known issues](../docs/known-issues.md).
+All are fixed. The second has [its own page](bugs/entry-of-a-replaced-round.md).
 
 **1. One lost disk lets a succession replace a saved block.** `certify` refuses a replica without a consensus state. But start-up recovery writes a state, with `HasLostDisk` and without the signed block, and that replica
 then certifies. With the group's third replica, which never signed the block, it is a majority. The other group takes that as proof that the block has no certificate, and gives it up, although its own disks are intact.
@@ -22,11 +22,10 @@ Members then accept the succession one by one, and the same entry appears soon a
 A fix must change the entry or hold it back, and a public entry's payload cannot change.
 
 **3. A machine that has run by itself can drop acknowledged subscriptions.** The file with the higher version wins, and nothing checks that both have one history, as `ErrDiverged` does for outboxes.
-As a follower, such a machine confirms the leader's changes and stores none. As a voter, it replaces the new leader's file, cursors included. The manual said to move only `outbox` and `sent` away, and now names the
-subscriptions too. So does the message of `ErrDiverged`. A fix needs an identity of the file's history.
+As a follower, such a machine confirms the leader's changes and stores none. As a voter, it replaces the new leader's file, cursors included. The file now has [an identity of its history](replicated-member.md#histories).
 
 **4. Status 503 can follow a request that took effect.** A follower repeats a repeatable request whose leader has failed. If no leader follows, or the next one refuses, the answer is 503, although the first may have committed it.
-The manual said that 503 means that nothing was stored. The fix is to answer 500 once a call was lost. This was found by reading. Commit 38d060bb has that fix without a test, and is kept in the history without its changes.
+The manual said that 503 means that nothing was stored. A follower now answers 500 once a call was lost, also in place of 429, and of the 404 that a repeated deletion gets.
 
 ## What held
 
@@ -40,5 +39,5 @@ The manual said that 503 means that nothing was stored. The fix is to answer 500
 ## Not checked
 
 - Backups, the cold archive, archives, receipts, disclosures, shares and the clients were traced to their calls of the verifier. None was run across a succession.
-- An empty disk also loses the fence. With such a loss in both surviving groups, a lost group that returns could seemingly get a block certified beside the succession. Certifying on all replicas raises that number.
+- An empty disk also loses the fence. With such a loss in both surviving groups, a lost group that returns could seemingly get a block certified beside the succession. The settings now [keep the fence too](succession.md#a-lost-disk).
 - The writer's recovery after a takeover, its watermark, documents in flight, webhooks, the preemption rule, and the link's timing.

@@ -39,6 +39,18 @@ which the returning group completes. A replica now signs no block at the height 
 
 Each rule has a case that fails without it: the fence, the check of the signed block, giving it up, the own group's word, the rule above, and the setting.
 
+## A lost disk
+
+The fence was only a file in `data_dir`. With one emptied certifier and one replica that never certified in each surviving group, a returning group could get an ordinary block certified beside the succession.
+
+| Option | Assessment |
+| --- | --- |
+| Learn the fence from the replies of start-up recovery | The other certifiers are stopped. An empty disk would have to wait for all of its group, in every ordinary outage too |
+| Require all replicas to certify | One more dead replica would end the chain |
+| **A replica certifies only hashes that its settings accept, and signs no block while its chain lacks one** | Chosen. The settings need those hashes two steps later anyway. A mistyped hash stops that replica, with a warning |
+
+Settings that are restored from before the certification still lose the fence. The model has no disks, so only tests cover this: `TestSuccession` removes the files before the lost group returns.
+
 ## Results
 
 `TestSuccession` runs the procedure on processes under load, with a last block that the lost group could still certify. The lost group returns between certification and acceptance, and gets no block.
