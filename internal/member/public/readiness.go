@@ -17,6 +17,8 @@ import (
 type writerReadiness struct {
 	// leaseEnd is the last round of this process's lease, and takeoverRound that of the latest one that another may hold.
 	leaseEnd, takeoverRound uint64
+	// The blocks up to unleasedHeight preceded the barrier, and give no lease.
+	unleasedHeight uint64
 	// All views since the monotonic readyTime have allowed attempts in readyRound. That is 0 if the latest does not.
 	readyRound uint64
 	readyTime  time.Duration
@@ -42,6 +44,9 @@ func (w *writerReadiness) trackLeases(view *mailbox.View, headers *headerHistory
 	if view.Membership == mailbox.MembershipUnknown || view.Membership == mailbox.MembershipPending {
 		w.leaseEnd = max(w.leaseEnd, view.GetWindowEnd())
 	}
+	if w.leaseEnd == 0 {
+		w.unleasedHeight = view.Tip.Height
+	}
 	if view.IsDuplicate {
 		w.takeoverRound = max(w.takeoverRound, view.GetWindowEnd())
 	}
@@ -49,6 +54,7 @@ func (w *writerReadiness) trackLeases(view *mailbox.View, headers *headerHistory
 		_, isAttended := slices.BinarySearch(view.AttendedRounds, header.round)
 		switch isAhead := header.height > view.Tip.Height; {
 		case w.leaseEnd == 0, header.height == 0, header.isClosing, isAhead && header.round > w.leaseEnd:
+		case isAttended && header.height <= w.unleasedHeight:
 		case isAttended && isAhead && index > 0:
 			w.leaseEnd = max(w.leaseEnd, getWindowEnd(header.round, 0))
 		case isAttended:
