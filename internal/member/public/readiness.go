@@ -52,6 +52,10 @@ func (w *writerReadiness) trackLeases(view *mailbox.View, headers *headerHistory
 	}
 	for index, header := range slices.Backward(headers.latest[:]) {
 		_, isAttended := slices.BinarySearch(view.AttendedRounds, header.round)
+		// The writer takes blocks that the member has skipped for an absence.
+		if followsGap := index+1 < len(headers.latest) && headers.latest[index+1].height+1 < header.height; followsGap && w.leaseEnd > 0 && header.round >= w.leaseEnd {
+			w.takeoverRound = max(w.takeoverRound, view.GetWindowEnd())
+		}
 		switch isAhead := header.height > view.Tip.Height; {
 		case w.leaseEnd == 0, header.height == 0, header.isClosing, isAhead && header.round > w.leaseEnd:
 		case isAttended && header.height <= w.unleasedHeight:
