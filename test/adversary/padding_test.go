@@ -369,7 +369,10 @@ func TestForcedGapKeepsPaddingAndRaisesAlarms(t *testing.T) {
 	c.RunRounds(distance * admission.HistoryLength)
 	c.RunUntil(distance, "the round has a block", func() bool { return c.ReadLatestBlock().Header.Round == c.GetRound() })
 	for _, entryCount := range []int{1, 4} {
-		height, entries := c.ReadLatestBlock().Header.Height, c.SubmitEntries(c.target, entryCount)
+		height, entries := c.ReadLatestBlock().Header.Height, make([]lockstep.Entry, entryCount)
+		for index := range entries {
+			entries[index] = c.SubmitEntry(c.target)
+		}
 		c.RunRounds(distance)
 		c.requirePaddedBlock(memberCount)
 		for _, entry := range entries {
