@@ -20,6 +20,7 @@ and later pages can replace it. [docs/](../docs) describes the product. All revi
 - [The pacing state across restarts](pacing-state.md)
 - [Named rounds: slowing down instead of failing](named-rounds.md)
 - [A window of rounds instead of a gap controller](round-window.md)
+- [Full links: stop the uploads, then measure](full-links.md)
 
 ## Round protocol 4
 

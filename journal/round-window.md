@@ -80,6 +80,6 @@ Even with that discount, the controller under protocol 4 gave 5.0 to 18.2 s and 
 
 - **The onset, and a gap of 2.** A table carries 2.2 rounds of arrivals, so at gap 2 nothing that the first seconds lose is repaid before the fault ends. The p99 is that loss plus the usual wait.
 - **Slow links:** 16 to 30 s at 60%, and almost nothing at 30%. Once paced, blocks come every 2 s, but the first block takes 4.7 s because workers send at the declared rate and the link drops the servers' messages.
-  Behind emulated links the p99 in the fault was 71 to 75 s before the last changes, and was not measured again. Workers should pace at the throughput that they measure.
+  Behind emulated links the p99 in the fault was 71 to 75 s before the last changes, and was not measured again. [A later trace](full-links.md) showed another cause: the uploads.
 - **Fixed traffic.** In the simulator's ledger of 12 members, heartbeats and key announcements probably take most of a quarter of the need, and it has no block for 45 to 67 s.
 - A quorum that delays have broken looks like a pause, in which members send every round.

@@ -92,7 +92,7 @@ type Report struct {
 	IsDuplicate bool
 	// LatePartsDuration is the time for which the late parts of one round occupy the worker's link.
 	LatePartsDuration time.Duration
-	// FallbackShift is the worker's request for admission.Schedule.WithFallback.
+	// FallbackShift is the worker's request for admission.Schedule.WithFallback, or admission.OnsetShift.
 	FallbackShift uint8
 	// Ejected has the servers of all groups that members should leave, as far as the worker knows.
 	Ejected ServerSet

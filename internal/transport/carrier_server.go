@@ -22,6 +22,8 @@ const (
 	datagramSocketCount = 4
 	// Reports follow a member's shards after both delays. The second shows what it has sent in vain since.
 	firstReportDelay, secondReportDelay = 60 * time.Millisecond, 400 * time.Millisecond
+	// It repeats the second until lastReportDelay, which shows a member that leaves out rounds the loss of a whole frame.
+	lastReportDelay = 3 * time.Second
 	// A member that sends only reports, as it does to a standby, gets one per idleReportInterval.
 	idleReportInterval = 4 * time.Second
 	// timerError is how early a server's burst may leave.
@@ -133,6 +135,8 @@ type serverCarrier struct {
 	remoteIP netip.Addr
 	// pacingRate is that of the session at its latest burst.
 	pacingRate atomic.Int64
+	// inputTime is dataTime for callers without the mutex.
+	inputTime atomic.Int64
 
 	// The carrier's mutex guards the fields below. secret is nil once it has started the session, which
 	// makes the channels and the timer, or once the connection has ended.
@@ -177,6 +181,7 @@ func (c *serverCarrier) receiveDatagram(data []byte, source *datagram.Address, s
 		}
 		if len(data) != datagram.ReportSize {
 			c.dataTime = c.arrivalTime
+			c.inputTime.Store(int64(c.dataTime))
 		}
 		if reportTime := arrivalTime + firstReportDelay; c.reportTime == 0 || c.reportTime > reportTime {
 			c.reportTime = reportTime
@@ -232,12 +237,14 @@ func (c *serverCarrier) sendReport(s *datagram.Session) error {
 	if err := s.ApplyArrivals(max(c.socket.getCutoff(now), c.arrivalTime), timerError); err != nil {
 		return err
 	}
-	isIdle := c.reportedTime >= c.dataTime+secondReportDelay
+	isIdle := c.reportedTime >= c.dataTime+lastReportDelay
 	switch c.reportTime = 0; {
 	case now < c.dataTime+firstReportDelay/2:
 		c.reportTime = c.dataTime + firstReportDelay
 	case now < c.dataTime+secondReportDelay:
 		c.reportTime = c.dataTime + secondReportDelay
+	case now < c.dataTime+lastReportDelay:
+		c.reportTime = now + secondReportDelay
 	case isIdle && now < c.reportedTime+idleReportInterval:
 		return nil
 	}
@@ -288,7 +295,10 @@ func (c *serverCarrier) notifyFrames() { sendSignal(c.frameSignals) }
 
 // getSendState has no acknowledgments, because a member reports only when it sends.
 func (c *serverCarrier) getSendState() node.SendState {
-	return node.SendState{IsConnected: true, HasParity: true, PacingRate: float64(c.pacingRate.Load()), MinRoundTrip: c.connection.socket.getSendState().MinRoundTrip}
+	return node.SendState{
+		IsConnected: true, HasParity: true, PacingRate: float64(c.pacingRate.Load()), MinRoundTrip: c.connection.socket.getSendState().MinRoundTrip,
+		InputAge: getMonotonicTime() - time.Duration(c.inputTime.Load()),
+	}
 }
 
 func (c *serverCarrier) releaseSocket() {

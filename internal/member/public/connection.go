@@ -201,7 +201,6 @@ func (c *connection) applyReport(report protocol.Report) error {
 		return fmt.Errorf("the outcome of round %d is %d, expected at most %d", report.Round, report.Outcome, protocol.OutcomeAccepted)
 	}
 	l.latePartsDurations[c.group] = report.LatePartsDuration
-	l.headers.recordFallback(c.group, report.FallbackShift)
 	l.history.recordArrival(c, report)
 	isAnswer := report.Round != 0 || report.SubmissionRound == c.sentRound
 	if c.recordReport(isAnswer, l.host.Now()); isAnswer {
@@ -211,6 +210,7 @@ func (c *connection) applyReport(report protocol.Report) error {
 		l.pool.recordEjections(c.worker, &report, l.host.Now())
 	}
 	if l.history.isActive(c) {
+		l.headers.recordFallback(c.group, report.FallbackShift)
 		bounds := clock.NewBounds(report.SendTime, l.host.Now())
 		if report.SubmissionRound == c.sentRound {
 			bounds = bounds.Narrow(report.ArrivalTime, c.sendTime)

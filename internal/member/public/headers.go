@@ -179,14 +179,17 @@ func (f *headerFollower) getFallbackShift() uint8 {
 		shifts[group] = f.fallbackShifts[group].Load()
 	}
 	slices.Sort(shifts[:])
-	return min(uint8(shifts[ledger.GroupCount/2]), admission.MaxFallbackShift)
+	return min(uint8(shifts[ledger.GroupCount/2]), admission.OnsetShift)
 }
 
 // getSchedule returns the used rounds as the member knows them. It takes no lock.
 func (l *links) getSchedule() *admission.Schedule {
 	schedule, shift := &l.headers.getNewestHeaders(l.chain.getState()).schedule, l.headers.getFallbackShift()
-	if shift == 0 {
+	switch shift {
+	case 0:
 		return schedule
+	case admission.OnsetShift:
+		return new(schedule.WithFallback(shift).WithShortWindow())
 	}
 	return new(schedule.WithFallback(shift))
 }

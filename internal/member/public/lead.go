@@ -75,3 +75,10 @@ func (l *links) estimatePath(parameters ledger.Parameters) pathEstimate {
 	defer l.mutex.Unlock()
 	return l.history.estimatePath(parameters)
 }
+
+// usesDatagrams reports whether the latest submission has.
+func (l *links) usesDatagrams() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.ContainsFunc(l.history.listLatest(1), func(sent submittedRound) bool { return sent.hasParity })
+}

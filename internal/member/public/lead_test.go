@@ -37,7 +37,7 @@ func TestSendLeadCoversThePathAndItsRetransmissions(t *testing.T) {
 func TestEarlyPartFollowsThePreviousLatePartOnALongPath(t *testing.T) {
 	const previousLead = 300 * time.Millisecond
 	for _, distance := range []uint64{1, 4} {
-		offsets := computeSendOffsets(ledger.DefaultParameters(), distance, pathEstimate{lead: 450 * time.Millisecond, isLong: true}, previousLead, 0, 1<<40)
+		offsets := computeSendOffsets(ledger.DefaultParameters(), distance, pathEstimate{lead: 450 * time.Millisecond, isLong: true}, previousLead, 0, 0)
 		interval := time.Duration(distance)*time.Second + previousLead - offsets.earlyLead
 		testutil.RequireEqual(t, "time from the late part to the next early part", interval.Milliseconds(), 91)
 		testutil.RequireEqual(t, "lead of the late part", offsets.lateLead, 450*time.Millisecond)

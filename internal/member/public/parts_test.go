@@ -30,8 +30,8 @@ func TestLatePartFollowsEarlyPartUnlessWorkerFails(t *testing.T) {
 func TestEarlyPartsPrecedeShrinkingLead(t *testing.T) {
 	parameters := ledger.DefaultParameters()
 	lead := protocol.GetMaxSendLead(parameters)
-	for position := range uint64(1000) {
-		if offsets := computeSendOffsets(parameters, 1, pathEstimate{}, lead, 0, position<<32); offsets.earlyLead <= lead+parameters.SendWindow {
+	for position := range uint32(1024) {
+		if offsets := computeSendOffsets(parameters, 1, pathEstimate{}, lead, 0, position<<22); offsets.earlyLead <= lead+parameters.SendWindow {
 			t.Fatalf("position %d has earlyLead %v, expected over a send window more than the lead of %v", position, offsets.earlyLead, lead)
 		}
 	}

@@ -7,27 +7,40 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
+// getStaggerPosition returns the position of the member with index, in units of 2^-32. Multiples of the golden ratio
+// are evenly spaced, also those of every n-th index. Random positions would put several parts into a link's queue at once.
+func getStaggerPosition(index uint32) uint32 { return (index + 1) * 0x9e3779b9 }
+
 // sendOffsets are the times by which the parts of a submission precede their round's start.
 type sendOffsets struct{ earlyLead, lateLead time.Duration }
 
-// computeSendOffsets staggers the members, each at the fixed position that its public seed gives.
+// computeSendOffsets staggers the members, each at its fixed staggerPosition.
 // Parts that arrive faster than a worker's link carries them are lost, and TCP repeats them only
 // after 200 ms. All early parts precede all late parts, and on a fast link they also follow the
 // previous round's block. distance is the distance from the previous used round, which had previousLead.
-func computeSendOffsets(parameters ledger.Parameters, distance uint64, path pathEstimate, previousLead, latePartsDuration time.Duration, seed uint64) sendOffsets {
+func computeSendOffsets(parameters ledger.Parameters, distance uint64, path pathEstimate, previousLead, latePartsDuration time.Duration, staggerPosition uint32) sendOffsets {
 	const positionCount, earlyToLateRatio = 1000, 4
-	duration, position := parameters.RoundDuration, time.Duration(seed>>32%positionCount)
+	duration, position := parameters.RoundDuration, time.Duration(uint64(staggerPosition)*positionCount>>32)
 	interval := time.Duration(distance) * duration
 	if distance > 1 && !path.isLong {
-		// The workers may have half of the capacity that they need, whatever they have declared.
-		latePartsDuration = interval
+		// The links may be nearly full, whatever the workers have declared. The late parts are a third of the bytes.
+		maxLead := protocol.GetMaxSendLead(parameters)
+		lateSpread := min(interval/3, maxLead)
+		lateLead := min(path.lead+lateSpread*position/positionCount, maxLead)
+		if interval/3 > maxLead {
+			// They may exceed the link even so. Distant members go first, because a loss costs them the round.
+			if lateLead = maxLead / 2 * position / positionCount; path.lead >= minLongPathDelay {
+				lateLead += maxLead / 2
+			}
+		}
+		return sendOffsets{earlyLead: max(lateLead+duration/25, path.lead+lateSpread+(interval-lateSpread-duration/10)*position/positionCount), lateLead: lateLead}
 	}
 	lateSpread := min(max(latePartsDuration, 0), interval/5, duration/3) * 9 / 8
 	if path.isLong {
 		// An early part takes several round trips, and would delay its late part. Directly behind the
 		// previous late part it has the most time, and reveals the loss of that one's last segment to TCP.
 		return sendOffsets{
-			earlyLead: previousLead + interval - parameters.SendWindow - duration/14,
+			earlyLead: previousLead + interval - parameters.SendWindow - duration/14 - (interval-duration)*position/positionCount,
 			lateLead:  min(path.lead+lateSpread, protocol.GetMaxSendLead(parameters)) - lateSpread*position/positionCount,
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"meridian.example/meridian/internal/member/mailbox"
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/protocol/clock"
+	"meridian.example/meridian/ledger"
 )
 
 // advanceSubmission prepares and sends the parts that are due. It returns the monotonic time of its next step.
@@ -58,7 +59,10 @@ func (n *Node) scheduleSend(windowTime time.Time, window time.Duration) error {
 func (n *Node) sendParts(state *chainState) {
 	s := n.sender
 	wasStalled := n.options.Host.Now()-s.sendWindowEnd > state.tip.Configuration.Parameters.ReleaseInterval/2
-	s.sendTime = 0
+	if s.sendTime = 0; s.isRepairWindow {
+		n.endUnusedRound(state.tip.Configuration)
+		return
+	}
 	if s.shares.lateParts[0] == nil {
 		n.links.sendEarlyParts(s.shares, wasStalled)
 		return
@@ -108,8 +112,9 @@ func (n *Node) scheduleEarlyParts(state *chainState, round uint64) {
 	if s.earlyRound != next {
 		parameters := configuration.Parameters
 		// A longer wait is for the queues to drain, or for a header that may change the round.
-		distance := min(next-round, max(2, state.getInterval()))
-		offsets := computeSendOffsets(parameters, distance, n.links.estimatePath(parameters), s.getLead(), n.links.state.Load().latePartsDuration, s.seed)
+		latePartsDuration := n.links.state.Load().latePartsDuration
+		distance := min(next-round, max(2, n.links.getSchedule().GetGap().GetMaxDistance(), uint64(max(0, latePartsDuration/(parameters.RoundDuration/3)))+1))
+		offsets := computeSendOffsets(parameters, distance, n.links.estimatePath(parameters), s.getLead(), latePartsDuration, getStaggerPosition(state.identity.index))
 		s.targetLead = offsets.lateLead
 		s.earlyTime.Store(configuration.RoundStart(next).Add(-offsets.earlyLead).UnixNano())
 	}
@@ -160,7 +165,7 @@ func (n *Node) beginRound(state *chainState, round uint64, now time.Time) error 
 		return nil
 	case !isUsed:
 		n.announceRoundAfter(round)
-		return nil
+		return n.beginUnusedRound(configuration, round)
 	case round == 0 || !isAwaited && now.Sub(configuration.RoundStart(round)) > configuration.Parameters.SubmissionDeadline:
 		return nil
 	}
@@ -171,6 +176,24 @@ func (n *Node) beginRound(state *chainState, round uint64, now time.Time) error 
 		return err
 	}
 	return n.finishShares(state)
+}
+
+// beginUnusedRound opens a send window without parts if the member uses datagrams, whose repairs would wait for the next used round.
+func (n *Node) beginUnusedRound(configuration *ledger.Configuration, round uint64) error {
+	s := n.sender
+	if s.isRepairWindow = n.links.usesDatagrams(); !s.isRepairWindow {
+		n.endUnusedRound(configuration)
+		return nil
+	}
+	return n.scheduleSend(configuration.RoundStart(round).Add(-s.getLead()), configuration.Parameters.SendWindow)
+}
+
+// endUnusedRound raises the lead toward its target in one step, which leaves the writer a quarter of a round until the next take.
+func (n *Node) endUnusedRound(configuration *ledger.Configuration) {
+	s := n.sender
+	maxLead := configuration.RoundStart(s.checkedRound+1).Sub(n.clock.Now()) - configuration.Parameters.RoundDuration/4 - getPrepareLead(configuration)
+	s.isRepairWindow = false
+	s.lead.Store(int64(max(s.getLead(), min(s.targetLead, maxLead))))
 }
 
 // canClaimRound reports whether the submission for round holds shares. After a long backward

@@ -28,8 +28,12 @@ func (s *Schedule) NameRounds(header *ledger.Header, roundDuration time.Duration
 		header.NamedRounds = named | uint32(uint64(1)<<lastOffset-uint64(1)<<(lead-1))
 		return
 	}
+	count := uint64(bits.OnesCount32(named))
+	if request.Gap > 0 && lead > window && previous.getMeanGap() == 0 {
+		count = 0 // At the onset on a full link, members have left out the rounds that are still named.
+	}
 	// A long gap names fewer rounds, so that its end takes effect as soon as that of a short one.
-	for count := uint64(bits.OnesCount32(named)); count < Lag && (count < 2 || request.Gap == 0 || uint64(bits.Len32(named)) < 2*window) && bits.Len32(named) < ledger.MaxNamedDistance; count++ {
+	for ; count < Lag && (count < 2 || request.Gap == 0 || uint64(bits.Len32(named)) < 2*window) && bits.Len32(named) < ledger.MaxNamedDistance; count++ {
 		// With a fractional gap, the shorter and the longer distance alternate.
 		distance := (2 + uint64(request.Gap) + (header.Height+count)%2) / 2
 		named |= 1 << (min(max(uint64(bits.Len32(named))+distance, lead), ledger.MaxNamedDistance) - 1)

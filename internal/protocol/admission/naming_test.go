@@ -65,6 +65,7 @@ func TestNamesFollowTheRequest(t *testing.T) {
 		"after a pause":             {0b111, 150, admission.Request{LeadRounds: 3}, 0b111},
 		"late header after a pause": {0b111, 150, admission.Request{LeadRounds: 4}, 0b111000},
 		"start of a gap":            {0b111, 101, admission.Request{Gap: 2, LeadRounds: 2}, 0b1011},
+		"onset on a full link":      {0b111, 101, admission.Request{Gap: 2, LeadRounds: 4}, 0b101011},
 		"late header in a gap":      {0b101010, 102, admission.Request{Gap: 2, LeadRounds: 8}, 0b10001010},
 		"end of a gap":              {0b101010, 102, admission.Request{LeadRounds: 3}, 0b1110},
 		"end of a long gap":         {0b100001000, 104, admission.Request{LeadRounds: 3}, 0b11100},

@@ -10,6 +10,8 @@ import (
 const (
 	// MaxFallbackShift bounds the argument of WithFallback.
 	MaxFallbackShift = 3
+	// OnsetShift is the request of a worker whose link has just become full: MaxFallbackShift, and WithShortWindow.
+	OnsetShift = MaxFallbackShift + 1
 	// fallbackDelay is the number of further rounds before the first fallback round of an overload.
 	fallbackDelay = 2
 	// expiryRounds is the number of used rounds, and of seconds, for which servers keep a round.
@@ -28,6 +30,12 @@ func (s Schedule) WithFallback(shift uint8) Schedule {
 	return s
 }
 
+// WithShortWindow returns s with only the first third of the rounds that the latest header names, unless that leaves out rounds.
+func (s Schedule) WithShortWindow() Schedule {
+	s.hasShortWindow = !s.IsPaced()
+	return s
+}
+
 // IsUsed reports whether members submit in round. A round that is not used is neither void nor missed.
 func (s *Schedule) IsUsed(round uint64) bool {
 	latest := &s.decisions[0]
@@ -40,6 +48,9 @@ func (s *Schedule) IsUsed(round uint64) bool {
 	if lastRound, distance := latest.getLastRound(), uint64(1)<<s.fallbackShift; round > lastRound {
 		// In an overload, the headers are more likely late than lost.
 		return distance == 1 || round%distance == 0 && round >= lastRound+distance+fallbackDelay
+	}
+	if s.hasShortWindow && latest == &s.decisions[0] && round > latest.round+uint64(bits.Len32(latest.namedRounds)+2)/3 {
+		return false
 	}
 	return round == latest.round || latest.namedRounds>>(round-latest.round-1)&1 != 0
 }

@@ -78,9 +78,10 @@ type Schedule struct {
 	// initialRate is in force until the rate of the first block is.
 	initialRate uint32
 	// decisions[:count] have consecutive heights, newest first.
-	decisions     [HistoryLength]decision
-	count         int
-	fallbackShift uint8
+	decisions      [HistoryLength]decision
+	count          int
+	fallbackShift  uint8
+	hasShortWindow bool
 	// rates[:rateCount] have consecutive heights, and begin at that of decisions[0].
 	rates     [RateHistoryLength]scheduledRate
 	rateCount int

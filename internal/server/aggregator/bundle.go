@@ -85,7 +85,10 @@ func (a *Aggregator) hasEnoughLists(r *round) bool {
 	deadline := a.Configuration.RoundStart(r.number).Add(parameters.SubmissionDeadline)
 	waitDuration := min(now.Sub(deadline), now.Sub(r.firstListTime))
 	timeout := protocol.GetListTimeout(parameters)
-	if uint64(computeRequest(slices.Collect(maps.Values(r.lists))).LeadRounds) > protocol.GetAttemptWindow(parameters.RoundDuration) || a.GetSchedule().IsPaced() {
+	if request := computeRequest(slices.Collect(maps.Values(r.lists))); request.Gap > 0 && !a.GetSchedule().IsPaced() {
+		// A member that misses the last round before a break has no lease for the first ones after it.
+		timeout = max(2*minOverloadTimeout, parameters.RoundDuration, r.majorityTime.Sub(deadline)*5/2)
+	} else if uint64(request.LeadRounds) > protocol.GetAttemptWindow(parameters.RoundDuration) || a.GetSchedule().IsPaced() {
 		// Most workers are overloaded, so the others get a multiple of their delay.
 		timeout = max(minOverloadTimeout, parameters.RoundDuration, r.majorityTime.Sub(deadline)*5/2)
 	}

@@ -82,7 +82,7 @@ func (w *Worker) isRoundDue(number uint64, now time.Time) bool {
 	switch r := w.rounds[number]; {
 	case r != nil && r.arrivedCount < len(r.members) && now.Sub(w.pace.resumeTime).Abs() < parameters.ReleaseInterval:
 		return false
-	case number > w.pace.blockRound && w.IsRoundUsed(number) && w.isBacklogged(number, now):
+	case number > w.pace.blockRound && (w.IsRoundUsed(number) || w.isLinkFull() && r != nil && 2*len(r.members) > w.congestion.memberCount) && w.isBacklogged(number, now):
 		return false
 	case elapsed >= protocol.GetLatestClose(parameters):
 		return true
@@ -123,7 +123,7 @@ func (w *Worker) isBacklogged(number uint64, now time.Time) bool {
 		if expectedCount < minQueueMemberCount && !w.isOverloaded() || (expectedCount-len(r.members))*maxUnreadDivisor <= expectedCount {
 			return false
 		}
-	} else if (max(expectedCount, len(r.members))-r.arrivedCount)*maxStragglerDivisor <= expectedCount || r.hasQuorum && elapsed >= configuration.Parameters.SubmissionDeadline+maxDelayFactor*(r.collectDelay+w.pace.queueDelay) {
+	} else if (max(expectedCount, len(r.members))-r.arrivedCount)*maxStragglerDivisor <= expectedCount || r.hasQuorum && elapsed >= configuration.Parameters.SubmissionDeadline+w.getMaxCloseDelay(r) {
 		return false
 	}
 	return w.getSilence(number, r, now) < max(w.getMaxSilence(r), r.collectDelay/2)
@@ -137,7 +137,7 @@ func (w *Worker) buildAuditList(number uint64, r *round) {
 	items, otherKeysCount := r.collection.Close(keys)
 	r.items, r.listSignatures = items, map[ledger.ServerID]ledger.Signature{}
 	w.mutex.Lock()
-	w.latePartsDuration = w.fanout.stripes.getDuration(len(r.members) * submission.GetLateSize(configuration.Parameters))
+	w.latePartsDuration = w.fanout.stripes.getMeasuredDuration(max(len(r.members), r.expectedCount) * submission.GetLateSize(configuration.Parameters))
 	request := w.computeRequest(number, r)
 	w.mutex.Unlock()
 	r.list = &protocol.AuditList{

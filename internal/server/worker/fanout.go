@@ -128,16 +128,9 @@ func (w *Worker) releaseFrames(now time.Time) {
 func (w *Worker) notifyMissingMembers(round uint64) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.notifyMembers(w.schedule.FindEarlierRound(round, protocol.MaxBacklogRounds), w.schedule.FindPreviousRound(round+1), false)
-}
-
-// notifyMembers sends a report without an outcome to each member whose latest late part was for a
-// round from firstRound until before endRound. includesProbes adds those that have sent no share yet,
-// as after their start. The caller holds the mutex.
-func (w *Worker) notifyMembers(firstRound, endRound uint64, includesProbes bool) {
+	firstRound, endRound := w.schedule.FindEarlierRound(round, protocol.MaxBacklogRounds), w.schedule.FindPreviousRound(round+1)
 	for _, s := range w.sessions {
-		submitter := w.submitters[s.member]
-		if (submitter == s || includesProbes && submitter == nil && s.arrivalRound > 0) && s.arrivalRound < endRound && s.arrivalRound >= firstRound {
+		if w.submitters[s.member] == s && s.arrivalRound < endRound && s.arrivalRound >= firstRound {
 			s.sendSummary(s.newReport(w.height), new(certifiedBlock), classRegular)
 		}
 	}
@@ -197,10 +190,11 @@ func (w *Worker) visitRecipients(round uint64, visit func(*Session)) {
 
 func (s *Session) newReport(height uint64) protocol.Report {
 	w := s.worker
+	s.reportedShift = w.pace.fallbackShift
 	return protocol.Report{
 		SendTime: w.options.Clock.Now().UnixNano(), Height: height, ArrivalTime: s.arrivalTime.UnixNano(), SubmissionRound: s.header.Round,
 		PausedGroups: w.pausedGroups, IsNextBlockSigned: w.isNextBlockSigned, IsDuplicate: s.isDuplicate,
-		LatePartsDuration: w.latePartsDuration, FallbackShift: w.pace.fallbackShift, Ejected: w.ejected,
+		LatePartsDuration: w.latePartsDuration, FallbackShift: w.pace.fallbackShift, Ejected: w.getReportedEjections(),
 	}
 }
 

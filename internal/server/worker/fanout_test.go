@@ -138,7 +138,7 @@ func TestEndOfFallbackReachesMemberThatHasOnlyProbed(t *testing.T) {
 	prober, proberConnection := f.openSession(0)
 	_, standbyConnection := f.openSession(1)
 	f.beginRound(prober, protocol.SubmissionHeader{})
-	f.pace.fallbackShift = 1
+	prober.reportedShift, f.pace.fallbackShift, f.pace.notifiedShift = 1, 1, 1
 	f.updateFallback(f.options.Clock.Now())
 	testutil.RequireEqual(t, "frames of the prober", len(proberConnection.frames), 1)
 	testutil.RequireEqual(t, "frames of the standby", len(standbyConnection.frames), 0)

@@ -47,10 +47,12 @@ type pace struct {
 	isSaturated, hasBacklog bool
 	// hasBacklog holds until backlogEndTime. Until overloadEndTime, a missing header is more likely late than lost.
 	backlogEndTime, overloadEndTime time.Time
+	// loadTime is when the members' parts, the processors or two slow blocks last showed an overload. Late heartbeats alone may be a slow path.
+	loadTime time.Time
 	// overloadStartTime is zero, or the first sign of overload since the latest timely block.
 	overloadStartTime time.Time
-	// fallbackShift is the value for protocol.Report.
-	fallbackShift uint8
+	// fallbackShift is the value for protocol.Report, and notifiedShift the one that all members have been sent.
+	fallbackShift, notifiedShift uint8
 }
 
 type blockArrival struct {
@@ -76,7 +78,9 @@ func (w *Worker) IsRoundUsed(number uint64) bool { return w.schedule.IsUsed(numb
 func (w *Worker) isPaced() bool { return w.schedule.IsPaced() || w.pace.fallbackShift > 0 }
 
 // HasBacklog reports whether the parts of most members have recently waited in queues, or would if they were sent.
-func (w *Worker) HasBacklog() bool { return w.pace.hasBacklog || w.pace.isOverloadLasting() }
+func (w *Worker) HasBacklog() bool {
+	return w.pace.hasBacklog || w.pace.isOverloadLasting() || w.isLinkFull()
+}
 
 // isOverloadLasting reports whether signs of overload have outlasted a stall, without a timely block since.
 func (p *pace) isOverloadLasting() bool {
@@ -104,6 +108,10 @@ func (w *Worker) getLongestPipeline(now time.Time, needsVerdict bool) (pipeline 
 // computeRequest returns the request for the list of r, the round number, which leaves now. The caller holds the mutex.
 func (w *Worker) computeRequest(number uint64, r *round) admission.Request {
 	configuration, now := w.identity.Configuration, w.options.Clock.Now()
+	if w.isLinkFull() {
+		r.listTime = now
+		return admission.ComputeLinkRequest(configuration.Parameters.RoundDuration, now.Sub(configuration.RoundStart(number)), w.congestion.load)
+	}
 	pipeline, hasQueues := w.pace.pipelines[0], w.hasQueues() || w.pace.fallbackShift > 0 && number > w.schedule.GetLastNamedRound()
 	if now.Sub(w.pace.ejectionTime).Abs() < ejectionDuration && !w.schedule.IsPaced() {
 		hasQueues = false // the slow server and the move of its members explain them, and both end soon
@@ -129,8 +137,9 @@ func (w *Worker) recordBlockTiming(header *ledger.Header) {
 	p.blockRound, p.blocks[header.Height%admission.HistoryLength] = header.Round, blockArrival{header.Height, now}
 	p.pipelines = [...]time.Duration{0, p.pipelines[0]}
 	if r := w.rounds[header.Round]; r != nil && !r.listTime.IsZero() {
-		p.pipelines[0] = now.Sub(r.listTime)
+		p.pipelines[0], w.congestion.memberCount = now.Sub(r.listTime), max(r.expectedCount, len(r.members))
 	}
+	w.fanout.stripes.useMeter((*throughputMeter).countBlock)
 	if !w.schedule.IsPaced() && configuration.RoundAt(now) < w.schedule.GetLastNamedRound()-1 {
 		p.overloadStartTime = time.Time{}
 	}
@@ -158,12 +167,25 @@ func (w *Worker) updateFallback(now time.Time) {
 			w.pace.backlogEndTime = endTime
 		}
 	}
-	w.pace.hasBacklog = now.Before(w.pace.backlogEndTime)
-	previousShift, previous := w.pace.fallbackShift, w.schedule
-	w.setFallback(now)
-	if current := w.identity.Configuration.RoundAt(now); w.pace.fallbackShift < previousShift && current >= previous.GetLastNamedRound() {
-		// The members send nothing that a report could answer.
-		w.notifyMembers(previous.FindEarlierRound(current, protocol.MaxBacklogRounds), current+1, true)
+	w.updateCongestion(now)
+	if w.pace.hasBacklog = now.Before(w.pace.backlogEndTime); w.pace.hasBacklog || w.pace.isSaturated || min(w.pace.pipelines[0], w.pace.pipelines[1]) > 2*maxUnconfirmedPipeline {
+		w.pace.loadTime = now
+	}
+	if w.setFallback(now); w.pace.fallbackShift != w.pace.notifiedShift {
+		w.pace.notifiedShift = w.pace.fallbackShift
+		w.notifyOfFallback()
+		w.options.Recorder.Logger.Debug("fallback has changed", "shift", w.pace.fallbackShift)
+	}
+}
+
+// notifyOfFallback sends a report to each member whose latest one has a higher FallbackShift, even if it has sent
+// only probes, since it sends nothing that a report could answer. Of the higher requests, only that of the onset is urgent.
+func (w *Worker) notifyOfFallback() {
+	for _, s := range w.sessions {
+		isOutdated := s.reportedShift > w.pace.fallbackShift || s.reportedShift < w.pace.fallbackShift && w.pace.fallbackShift == admission.OnsetShift
+		if submitter := w.submitters[s.member]; isOutdated && s.arrivalRound > 0 && (submitter == s || submitter == nil) {
+			s.sendSummary(s.newReport(w.height), new(certifiedBlock), classRegular)
+		}
 	}
 }
 
@@ -174,27 +196,22 @@ func (w *Worker) setFallback(now time.Time) {
 		w.pace.overloadStartTime, w.pace.overloadEndTime = cmp.Or(w.pace.overloadStartTime, now), endTime
 	}
 	switch parameters := w.identity.Configuration.Parameters; {
+	case w.isOnset() && (w.pace.hasBacklog || now.Before(w.pace.overloadEndTime)):
+		w.pace.fallbackShift = admission.OnsetShift
 	case now.Before(w.pace.overloadEndTime):
 		w.pace.fallbackShift = admission.MaxFallbackShift
+	case w.isLinkFull() && w.pausedGroups == 0:
+		w.pace.fallbackShift = admission.GetLinkFallbackShift(w.congestion.load)
 	case w.pace.collectDelay > getMaxCollectDelay(parameters) && w.pace.collectedRound > w.pace.blockRound:
 		// The rounds are lost, and the next ones would be too. Only a timely one shows that the overload has ended.
 		w.pace.fallbackShift = admission.GetFallbackShift(2 + uint64(w.pace.collectDelay/parameters.RoundDuration))
-	case w.pace.isOverloadLasting() && w.pausedGroups == 0:
+	case w.pace.isOverloadLasting() && w.pausedGroups == 0 && w.pace.loadTime.After(w.pace.overloadStartTime):
 		// The queues have drained only because members wait.
 		w.pace.fallbackShift = uint8(min(w.pace.overloadEndTime.Sub(w.pace.overloadStartTime)/maxBriefDuration, admission.MaxFallbackShift-1))
 	default:
 		w.pace.fallbackShift = 0
 	}
 	w.schedule = w.schedule.WithFallback(w.pace.fallbackShift)
-}
-
-// getSpreadDuration returns the least time over which the stripes of a block leave. While rounds
-// are left out, the link may lack its declared rate, and would drop the messages between servers too.
-func (w *Worker) getSpreadDuration() time.Duration {
-	if !w.schedule.IsPaced() || w.GetLinkRate() == 0 {
-		return 0
-	}
-	return time.Duration(w.schedule.GetGap().GetRounds() * float64(protocol.GetReportDeadline(w.identity.Configuration.Parameters)))
 }
 
 // RecordStall states that the process has just resumed. The parts that have arrived meanwhile are still unread.

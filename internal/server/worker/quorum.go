@@ -29,10 +29,23 @@ func (w *Worker) getMaxSilence(r *round) time.Duration {
 	if lacksMostParts && len(w.submitters) >= minQueueMemberCount {
 		silence = max(silence, parameters.RoundDuration, 3*getMaxCollectDelay(parameters))
 	}
+	if w.isLinkFull() {
+		silence = max(silence, parameters.RoundDuration*5/4) // a member repairs lost datagrams once a round
+	}
 	if !r.hasQuorum && w.isOverloaded() {
 		silence = max(silence, maxOverloadSilence)
 	}
 	return silence
+}
+
+// getMaxCloseDelay returns the time for which r, which has its quorum, stays open past its deadline. The
+// last parts on a full link wait for retransmissions, and not for the worker.
+func (w *Worker) getMaxCloseDelay(r *round) time.Duration {
+	delay := maxDelayFactor * (r.collectDelay + w.pace.queueDelay)
+	if w.isLinkFull() {
+		delay = min(delay, r.collectDelay*3/2+w.identity.Configuration.Parameters.RoundDuration)
+	}
+	return delay
 }
 
 // recordActivity follows a part for partRound, behind which those of later rounds may have waited. It adds the time since the
@@ -69,6 +82,7 @@ func (w *Worker) countLatePart(header protocol.SubmissionHeader, now time.Time) 
 		return
 	}
 	r.hasQuorum, w.pace.collectedRound, w.pace.collectDelay = true, number, r.collectDelay
+	w.measureUploads(r)
 	// Three fifths of the quorum exceed a third of the members.
 	if index := len(r.blockAges) - 3*r.latePartCount/5 - 1; index >= 0 && len(r.blockAges) >= minQueueMemberCount {
 		slices.Sort(r.blockAges)
@@ -89,6 +103,9 @@ func (w *Worker) countExpectedMembers(number uint64, r *round) int {
 			if session.header.Round >= firstRound && session.header.ConfigurationSequence != protocol.ProbeSequence {
 				r.expectedCount++
 			}
+		}
+		if w.isLinkFull() && 2*r.expectedCount < w.congestion.memberCount {
+			r.expectedCount = w.congestion.memberCount // members have left out the latest rounds
 		}
 	}
 	return r.expectedCount

@@ -27,6 +27,9 @@ type round struct {
 	hasQuorum                    bool
 	latePartCount, expectedCount int
 	collectDelay                 time.Duration
+	// receivedSize is the size of all parts in that time. isCongested means that parts were still in transit after its start.
+	receivedSize int
+	isCongested  bool
 	// blockAges has, for each of those parts whose member lacked a block, the age of the oldest such block.
 	// Over a third of the members lacked a block of age deliveryDelay.
 	blockAges     []time.Duration
@@ -94,6 +97,7 @@ func (w *Worker) reopenRounds(current uint64) {
 	w.closedRound, w.fanout.reportedRound = min(w.closedRound, current), min(w.fanout.reportedRound, current)
 	w.unlistedRounds, w.failoverRound, w.pace.blockRound = nil, 0, min(w.pace.blockRound, current)
 	w.pace.collectedRound, w.pace.backlogEndTime, w.pace.overloadStartTime, w.pace.overloadEndTime = 0, time.Time{}, time.Time{}, time.Time{}
+	w.congestion.onsetRound = 0
 	clear(w.stragglers)
 	w.fanout.contents, w.fanout.contentRound = nil, 0
 }

@@ -32,6 +32,9 @@ type Session struct {
 	preferenceRank int
 	// isLatePartDue belongs to the caller of HandleFrame, and needs no mutex.
 	isLatePartDue bool
+	// reportedShift is the FallbackShift of the latest report, and frameTime the arrival of the latest part.
+	reportedShift uint8
+	frameTime     time.Time
 	// countedRound is the latest round whose quorum counts a late part of this session.
 	countedRound uint64
 	// announcedHeight is the highest block that the session has been sent, and resentHeight the highest from resendBlocks.

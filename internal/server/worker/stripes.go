@@ -37,9 +37,6 @@ type pendingStripe struct {
 	content    *sharedContent
 	round      uint64
 	body       []byte
-	queueTime  time.Duration
-	// spreadDuration, unless 0, is the least time over which this stripe and all pending ones leave.
-	spreadDuration time.Duration
 }
 
 // stripeQueue spreads stripes over time. Each fits in its connection's congestion window,
@@ -54,9 +51,7 @@ type stripeQueue struct {
 	streams  streamSet
 	// summaries precede all stripes.
 	summaries summaryQueue
-	// pendingSize bytes leave no faster than evenly until spreadEnd.
-	pendingSize int
-	spreadEnd   time.Duration
+	meter     throughputMeter
 	// nextTime is when the next stripe is due.
 	nextTime time.Duration
 	// isBusy is true if only the link's rate has ended the latest sendDueStripes.
@@ -80,6 +75,27 @@ func (q *stripeQueue) getDuration(byteCount int) time.Duration {
 	return time.Duration(float64(byteCount) / (linkEfficiency * q.linkRate) * float64(time.Second))
 }
 
+// getSlowdown returns the ratio of the declared to the measured rate of a full link, and otherwise 1. The caller holds the mutex.
+func (q *stripeQueue) getSlowdown() float64 {
+	if q.meter.getLoad() <= 1 || q.meter.isFree() && !q.meter.isYielding {
+		return 1
+	}
+	return max(1, linkEfficiency*q.linkRate/q.meter.rate)
+}
+
+// getMeasuredDuration is getDuration at the measured rate of a full link.
+func (q *stripeQueue) getMeasuredDuration(byteCount int) time.Duration {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return time.Duration(float64(q.getDuration(byteCount)) * q.getSlowdown())
+}
+
+func (q *stripeQueue) useMeter(action func(*throughputMeter)) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	action(&q.meter)
+}
+
 func (q *stripeQueue) addStripe(class stripeClass, stripe pendingStripe) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -88,10 +104,7 @@ func (q *stripeQueue) addStripe(class stripeClass, stripe pendingStripe) {
 		q.round = stripe.round
 		q.deleteStripes(func(old pendingStripe) bool { return old.round+delivery.MaxPendingCount < stripe.round })
 	}
-	if class == classRegular {
-		q.spreadEnd = stripe.queueTime + stripe.spreadDuration
-	}
-	q.pending[class], q.pendingSize = append(q.pending[class], stripe), q.pendingSize+len(stripe.body)
+	q.pending[class] = append(q.pending[class], stripe)
 }
 
 // dropContent removes the stripes of a candidate that was not decided.
@@ -102,12 +115,8 @@ func (q *stripeQueue) dropContent(content *sharedContent) {
 }
 
 func (q *stripeQueue) deleteStripes(isObsolete func(pendingStripe) bool) {
-	q.pendingSize = 0
 	for class := range q.pending {
 		q.pending[class] = slices.DeleteFunc(q.pending[class], isObsolete)
-		for _, stripe := range q.pending[class] {
-			q.pendingSize += len(stripe.body)
-		}
 	}
 }
 
@@ -128,34 +137,39 @@ func (q *stripeQueue) sendDueStripes(now time.Duration) (hasPending bool) {
 	}
 	q.nextTime = max(q.nextTime, now-maxBurstDuration)
 	hasPending = q.sendDueSummaries(now)
-	isOpen := !hasPending && q.window.isOpen(now)
+	isStalled := !q.window.isOpen(now)
+	isOpen := !hasPending && !isStalled
 	for class := range classCount {
 		pending := q.pending[class]
 		for isOpen && len(pending) > 0 && q.nextTime <= now+burstInterval {
-			if isOpen = q.sendStripe(pending[0], now); isOpen {
+			if isOpen = !q.meter.isHolding(pending[0].round) && q.sendStripe(pending[0], len(pending), now); isOpen {
 				pending[0], pending = pendingStripe{}, pending[1:]
 			}
 		}
 		q.pending[class], hasPending = pending, hasPending || len(pending) > 0
 	}
 	q.isBusy = isOpen && hasPending
+	q.meter.pollAcknowledgments(len(q.pending[classRegular]) > 0 && q.pending[classRegular][0].round == q.meter.round, isStalled, now)
 	return hasPending
 }
 
-// sendStripe fails if the stripe would be a stream, and other streams fill the link.
-func (q *stripeQueue) sendStripe(stripe pendingStripe, now time.Duration) (isSent bool) {
+// sendStripe sends the first of pendingCount stripes. It fails if that would be a stream, and other streams fill the link.
+func (q *stripeQueue) sendStripe(stripe pendingStripe, pendingCount int, now time.Duration) (isSent bool) {
 	duration := q.getDuration(len(stripe.body))
 	if queue, isMeasurable := stripe.connection.(node.SendQueue); isMeasurable && duration > 0 {
-		if state := queue.GetSendState(); state.PacingRate == 0 {
+		state, slowdown := queue.GetSendState(), q.getSlowdown()
+		switch {
+		case state.PacingRate == 0:
+			duration = time.Duration(float64(duration) * max(1, slowdown/q.meter.getProbeFactor()))
 			q.window.addStripe(queue, state, duration, now)
-		} else if q.streams.addStream(duration, min(1, state.PacingRate/(linkEfficiency*q.linkRate))) {
+		case q.streams.addStream(time.Duration(float64(duration)*slowdown), min(1, slowdown*state.PacingRate/(linkEfficiency*q.linkRate))):
 			duration = 0
-		} else {
+		default:
 			return false
 		}
+		q.meter.addStripe(stripe, queue, state, pendingCount, now)
 	}
-	q.nextTime += max(duration, max(q.spreadEnd-q.nextTime, 0)*time.Duration(len(stripe.body))/time.Duration(max(q.pendingSize, 1)))
-	q.pendingSize -= len(stripe.body)
+	q.nextTime += duration
 	stripe.connection.Send(node.Frame{Kind: protocol.KindStripe, Body: stripe.body, IsPublic: stripe.content != nil && stripe.content.IsEncrypted})
 	return true
 }
@@ -166,7 +180,13 @@ func (w *Worker) SendStripes() time.Duration {
 	if w.fanout.stripes.sendDueStripes(w.options.Host.Now()) {
 		return burstInterval
 	}
-	return time.Hour
+	delay := time.Hour
+	w.fanout.stripes.useMeter(func(m *throughputMeter) {
+		if len(m.transfers) > 0 {
+			delay = stallCheckInterval
+		}
+	})
+	return delay
 }
 
 // startStripes follows the queueing of stripes.

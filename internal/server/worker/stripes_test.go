@@ -58,7 +58,7 @@ func (c *linkConnection) Send(frames ...node.Frame) {
 func (c *linkConnection) GetSendState() node.SendState {
 	state := node.SendState{IsConnected: true, AcknowledgedBytes: 1, MinRoundTrip: mockRoundTrip}
 	if c.ackTime != 0 && c.link.now >= c.ackTime {
-		state.AcknowledgedBytes = testStripeSize
+		state.AcknowledgedBytes += testStripeSize
 	}
 	return state
 }

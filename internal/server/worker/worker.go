@@ -13,7 +13,8 @@
 //
 // Members get the session keys of the group's aggregators ahead (keys.go).
 // Entries leave at the declared rate of the link (stripes.go), or slower while acknowledgments
-// stall (window.go). The audit list asks for the gap between rounds that the worker needs (pace.go).
+// stall (window.go). The audit list asks for the gap between rounds that the worker needs (pace.go), which
+// on a full link follows from the measured rate (congestion.go, throughput.go).
 package worker
 
 import (
@@ -105,8 +106,9 @@ type Worker struct {
 	isNextBlockSigned bool
 	ejected           protocol.ServerSet
 	// retained are the latest released blocks, oldest first.
-	retained []*certifiedBlock
-	pace     pace
+	retained   []*certifiedBlock
+	pace       pace
+	congestion congestion
 }
 
 // New returns a worker that serves nobody until Configure is called.

@@ -22,6 +22,8 @@ const (
 	demandWindow, demandMargin, targetFactor = 4 * time.Second, 1.25, 6
 	// An overload takes the rate to overloadFactor times the demand at once. A member sends for at most half of the time.
 	overloadFactor = 2.5
+	// windowDuration is the part of a client's send window that is left for a frame without its parity.
+	windowDuration = 180 * time.Millisecond
 	// A rate is also too low if frames have been waiting for maxBusyDuration.
 	maxBusyDuration = 2 * time.Second
 	// decreaseFactor is beta of CUBIC (RFC 9438). growthFactor, in bytes per second to the fourth, follows
@@ -61,6 +63,8 @@ type rateController struct {
 	// demand is in bytes per second, as of demandTime.
 	demand     float64
 	demandTime time.Duration
+	// maxFrameSize is that of the recent frames.
+	maxFrameSize int
 	// busyTime is the time since which frames have been waiting, or 0.
 	busyTime time.Duration
 	// decreaseTime keeps one congestion event from lowering the rate twice. growthTime is the end of growthPause.
@@ -73,7 +77,17 @@ type rateController struct {
 
 func (c *rateController) recordDemand(size int, now time.Duration) {
 	c.demand = c.demand*math.Exp(-(now-c.demandTime).Seconds()/demandWindow.Seconds()) + float64(size)/demandWindow.Seconds()
-	c.demandTime, c.busyTime = now, cmp.Or(c.busyTime, now)
+	c.demandTime, c.busyTime, c.maxFrameSize = now, cmp.Or(c.busyTime, now), max(size, c.maxFrameSize-c.maxFrameSize/16)
+}
+
+// getWindowRate returns the least rate of a client: a frame leaves within its send window, and a backlog
+// shrinks. A lower rate would send the same bytes, all of them too late. The ledger backs off by using fewer rounds.
+func (c *rateController) getWindowRate(now time.Duration) float64 {
+	rate := float64(c.maxFrameSize) / windowDuration.Seconds()
+	if c.busyTime != 0 && now-c.busyTime > 2*windowDuration {
+		rate *= 2
+	}
+	return min(rate, maxRate)
 }
 
 func (c *rateController) measureQueueDelay(transitTime, now time.Duration) time.Duration {

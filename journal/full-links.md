@@ -1,0 +1,63 @@
+# Full links: stop the uploads, then measure
+
+## Problem
+
+With all servers' links at 60% of the need, the [window of rounds](round-window.md) had a p99 of 16 to 30 s in the simulator and 70 s behind the emulated links. At 30% it saved almost nothing.
+The suspect was the fan-out, which workers paced at the declared rate. **That guess was wrong for the onset.** A trace of every link in steps of 250 ms showed:
+
+- **The uploads fill the link first.** Members sent two or three named rounds whatever happened, and the link dropped about half of all packets for 3.4 s (6.7 s at 30%), while the other direction was nearly idle.
+- **A server's connection gets the share of one member.** A table is several uploads long, so no round ends before all uploads have. Lost heartbeats then eject servers, change keys and void the rounds.
+- **A window needs a queue, and a link has none.** Its gap is a third of the blocks' delay, so a gap of 3.5 needs 7 s of waiting work. Processors can hold that. A link turns it into loss.
+- **Members were not told when a fallback ended** if they had left out six fallback rounds, which servers count as used. Behind the emulated links, nearly all were then silent for 10 s.
+- **Far members never came back.** Their datagram rate fell below one part per send window, and they repaired a loss only with their next part.
+
+## Design
+
+| Step | Rule | Why |
+| --- | --- | --- |
+| Detect | 100 ms into a round without a quorum, the worker reads when the missing members' data last reached its kernel | Under fair sharing no frame is complete for a second or more, so frames show nothing. Silent members and a partition send no data |
+| Stop | If three eighths of the early parts are missing, reports ask members to leave out the other named rounds | The flood lasts 1.2 rounds' bytes instead of 2 or 3. Members follow the median of three groups |
+| Measure uploads | Bytes received from the round's start to its quorum | It gave 1.68 and 3.07 for true loads of 1.67 and 3.33, in time for that round's list |
+| Measure contents | Bytes sent until the median acknowledgment among the last two thirds of 32 samples | It is the only signal once uploads are spread, and a third of the receivers cannot move it |
+| Request | A gap of 2 up to a load of 2.15, and then the load plus half a round | A table carries 2.2 rounds, so a gap of 2.5 already loses ground. Gap 1.5 puts a round into one second |
+| Spread | Parts fill the interval, at positions from the golden ratio. The lead rises in one step | Random positions put several parts into a queue that holds one |
+| Probe | TCP stripes leave at twice the measured rate, and at the declared one after 450 ms without delay | One content shows a recovery. Datagrams keep the measured rate |
+| Yield | No content starts from 400 ms before a round until its block | Otherwise one late block's content delays the next block, for ever: 1.7 s instead of 0.4 |
+
+Datagram members send a part within its window at any loss, and have a window in unused rounds. Servers repeat their reports for 3 s, because a member cannot otherwise learn that a whole part was lost.
+Heartbeats that are late at most peers, and still arrive, extend the failure timeout before any part is overdue. The even spreading of stripes over the gap is gone.
+
+## What each step gained
+
+`TestServiceTargets`, near members. Each row adds to the previous one, and the seeds were used for tuning. Commit e6f5041f has the version of the ninth row, and its parents have earlier ones.
+
+| Version | p99 at 60%, s | Goodput at 30% | Emulated links at 60%: p99, s |
+| --- | --- | --- | ---: |
+| The window | 16 to 30 | 0.04 | 71 |
+| The rate of contents sets the gap | 27 | | |
+| The rate of uploads; members leave out the third round | 8.6 to 17 | 0.19 to 0.22 | |
+| Golden positions, early parts over the whole interval | 9.6 to 16 | 0 to 0.09 | 52 |
+| Stop at the onset, judged by frames | 14 to 16 | 0.02 to 0.28 | |
+| Late parts over 0.7 s; a least rate for datagrams | 12 to 16 | 0.16 to 0.46 | 60 |
+| A stop always requests a gap; contents at the declared rate | 7.8 to 13 | 0.19 to 0.51 | |
+| The kernel's arrival times; every change of the fallback is sent; windows in unused rounds | 8 to 15 | 0.19 to 0.35 | |
+| Contents at twice the measured rate | 6.6 to 7.8 | 0.41 to 0.51 | 17 and 33 |
+| Repeated reports; no return to every round from a slow probe | | | 9.2 |
+| **Yielding, and late parts count for the detection** (six and five seeds) | **5.8 to 10.8** | **0.22 to 0.48** | |
+
+The emulated runs are single ones on four cores of a busy machine, with 150 members, 3 x 3 replicas, links scaled as for 6,000, and a fault of 30 s. The first had 300 members and 3 x 5, and lacked processor time.
+
+## Wrong guesses
+
+- **A stop without a gap** is worse than none. A worker that had stopped its members measured nothing, its header named the rounds that they had left out, and no block came for 12 s.
+- **A link that keeps up has recovered.** It may only keep up with a probe that a bad estimate has slowed. The ledger then returned to every round, and had a second onset.
+- **Short delays show a free link.** The stall window keeps them short on any link. A unit test with a mock link found that.
+- **Fallback rounds by the measured load.** Workers at 2.1 and 2.5 asked for different multiples, and divided the members.
+- **BBR starves the servers' connections after loss.** `ss` showed no such state. The idle seconds were waits for far members.
+
+## What stands in the way
+
+- **A miss at the onset costs two more rounds.** The late header names the rounds after the break, and only its participants hold the lease for those. At gap 2 nothing is repaid.
+- **A member sends at most 0.7 rounds ahead,** so below about 45% the late parts exceed the link in every round. TCP repeats them in time, and datagrams often do not.
+- **The simulator's p99 is noisy:** it rests on three entries, and a member's public entries are saved one at a time. A block that takes over a second doubles each one's turn.
+- A worker with fewer than 8 members, or 3 near recipients, measures nothing.
