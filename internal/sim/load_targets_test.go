@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -93,16 +94,22 @@ func TestSlowProcessorsMeetTheServiceTargets(t *testing.T) {
 
 func TestKnownIssueFarMembersMissTheServiceTargets(t *testing.T) {
 	testutil.SkipIfShort(t)
-	output, err := runServiceTargets(t, "far_processors_at_(60|85)", 3)
+	output, err := runServiceTargets(t, "far_(links_at_60|processors_at_85)", 3)
 	expectExcessCost(t, output, err)
 }
 
-func TestKnownIssueSlowLinksMissTheServiceTargets(t *testing.T) {
+// The p99 of a run rests on three entries, whose author waits for each before it sends the next. About
+// one seed in five therefore misses a target, and any change of the nodes' code changes which ones do.
+func TestSlowLinksMeetTheServiceTargetsInMostSeeds(t *testing.T) {
 	testutil.SkipIfShort(t)
+	const seedCount = 4
 	for _, pattern := range []string{"near_links_at_60", "near_links_at_30"} {
 		t.Run(pattern, func(t *testing.T) {
-			output, err := runServiceTargets(t, pattern, 1)
-			expectExcessCost(t, output, err)
+			output, _ := runServiceTargets(t, pattern, seedCount)
+			missCount := len(excessCostPattern.FindAllString(output, -1))
+			if strings.Count(output, ", run ") != seedCount || strings.Count(output, " violated at ") != missCount || 2*missCount > seedCount {
+				t.Errorf("%d of %d seeds miss a target, expected at most half of them and no other violation", missCount, seedCount)
+			}
 		})
 	}
 }

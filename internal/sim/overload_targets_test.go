@@ -59,10 +59,12 @@ func TestKnownIssueStarvedSmallLedgerHasFewBlocks(t *testing.T) {
 	expectExcessCost(t, output, err)
 }
 
+var excessCostPattern = regexp.MustCompile(`seed \d+: .* the cost is .*`)
+
 // expectExcessCost takes the results of runBinary.
 func expectExcessCost(t *testing.T, output string, err error) {
 	errExcessCost := errors.New("a recovery exceeds its target")
-	if violation := regexp.MustCompile(`seed \d+: .* the cost is .*`).FindString(output); violation != "" {
+	if violation := excessCostPattern.FindString(output); violation != "" {
 		err = fmt.Errorf("%w: %s", errExcessCost, violation)
 	}
 	testutil.ExpectFailure(t, errExcessCost, err)
