@@ -54,25 +54,28 @@ func (d *deployment) expectIncrease(series string, names []string, injectFault f
 	})
 }
 
-// checkMetricNames requires that the named nodes export every metric in a file.
+// checkMetricNames waits until the named nodes export every metric in a file. A histogram appears with its first value.
 func (d *deployment) checkMetricNames(path string, names ...string) {
 	content, err := os.ReadFile(path)
 	d.requireSuccess(err)
-	var exported []string
-	for _, name := range names {
-		text, err := d.nodes[name].fetchText("/metrics")
-		d.requireSuccess(err)
-		exported = append(exported, metricNamePattern.FindAllString(text, -1)...)
-	}
 	used := metricNamePattern.FindAllString(string(content), -1)
 	if len(used) == 0 {
 		d.Errorf("%s names no metric", path)
 	}
-	for _, metric := range used {
-		if !slices.Contains(exported, metric) {
-			d.Errorf("%s names the metric %s, which %v do not export", path, metric, names)
+	d.waitUntil(func() error {
+		var exported []string
+		for _, name := range names {
+			text, err := d.nodes[name].fetchText("/metrics")
+			d.requireSuccess(err)
+			exported = append(exported, metricNamePattern.FindAllString(text, -1)...)
 		}
-	}
+		for _, metric := range used {
+			if !slices.Contains(exported, metric) {
+				return fmt.Errorf("%s names the metric %s, which %v do not export", path, metric, names)
+			}
+		}
+		return nil
+	})
 }
 
 func TestMetricsDescribeFailures(t *testing.T) {
@@ -102,7 +105,7 @@ func TestMetricsDescribeFailures(t *testing.T) {
 		_, err := d.nodes["east-1"].fetchText("/healthz")
 		d.requireSuccess(err)
 		// The reason must be right although the outage ends before its rounds expire.
-		d.waitForRounds(2)
+		d.waitForUsedRounds(2)
 		d.startNodes(offline...)
 	})
 	d.waitForAllNodes()

@@ -121,12 +121,21 @@ func (d *deployment) waitForBlocks(count uint64) {
 
 // waitForRounds waits for count whole rounds, with or without blocks.
 func (d *deployment) waitForRounds(count float64) {
+	d.waitForRoundSeries("meridian_member_round", count)
+}
+
+// waitForUsedRounds is waitForRounds without the rounds that a stride skips.
+func (d *deployment) waitForUsedRounds(count float64) {
+	d.waitForRoundSeries("meridian_member_sent_rounds_total", count)
+}
+
+func (d *deployment) waitForRoundSeries(series string, count float64) {
 	d.Helper()
-	getRound := func() float64 { return d.sumSeries("meridian_member_round", []string{observerName}) }
+	getRound := func() float64 { return d.sumSeries(series, []string{observerName}) }
 	lastRound := getRound() + count
 	d.waitUntil(func() error {
 		if round := getRound(); round <= lastRound {
-			return fmt.Errorf("%s is in round %v, expected a round above %v", observerName, round, lastRound)
+			return fmt.Errorf("%s of %s is %v, expected more than %v", series, observerName, round, lastRound)
 		}
 		return nil
 	})
