@@ -83,11 +83,16 @@ func (o *storedOutbox) getStatus(r *storedRecord) client.EntryStatus {
 	return status
 }
 
-func (o *storedOutbox) cancelRecord(r *storedRecord) {
+// cancelRecord cancels the result of submit. A round can take that record first, which then stays as an
+// ordinary one, and submit is called again.
+func (o *storedOutbox) cancelRecord(submit func() *storedRecord) {
 	o.Helper()
-	r.isCancelled = true
+	r := submit()
 	o.waitUntil(func() error {
 		_, err := o.nodes[observerName].client.CancelEntry(o.Context(), r.status.ID)
+		if r.isCancelled = err == nil; !r.isCancelled && o.getStatus(r).State == client.StateSaved {
+			r = submit()
+		}
 		return err
 	})
 }
@@ -125,11 +130,13 @@ func (d *deployment) fillOutbox() *storedOutbox {
 	}
 
 	pack := o.submitRecords(40, 1500, "", storedRecipients...)
-	for index := range 9 {
-		o.submitRecords(1, 40, "", storedRecipients[index/3%2:]...)
-	}
-	o.cancelRecord(o.records[len(o.records)-2])
-	o.cancelRecord(o.submitRecords(10, 40, "", storedRecipients[0])[4])
+	o.cancelRecord(func() *storedRecord {
+		for index := range 9 {
+			o.submitRecords(1, 40, "", storedRecipients[index/3%2:]...)
+		}
+		return o.records[len(o.records)-2]
+	})
+	o.cancelRecord(func() *storedRecord { return o.submitRecords(10, 40, "", storedRecipients[0])[4] })
 	o.waitForFirstEntry(pack[0])
 	o.partlySaved = append(o.submitRecords(1, 30_000, "document", storedRecipients...), pack[0])
 	o.submitRecords(1, 40, "document", storedRecipients[1])
