@@ -254,13 +254,15 @@ func (f *fixture) expectConstantUpload(member *client.Client) {
 		if !traffic.IsAccepted || height == "" {
 			continue
 		}
-		roundCounts[traffic.SavedEntryCount > 0]++
+		if kind == [2]int{} {
+			roundCounts[traffic.SavedEntryCount > 0]++
+		}
 		if heightsByKind[kind] = cmp.Or(heightsByKind[kind], height); height != heightsByKind[kind] || height == "0%" {
 			f.Errorf("the bar of %+v has the height %s, expected %s and more than 0%%", traffic, height, heightsByKind[kind])
 		}
 	}
 	if len(roundCounts) != 2 {
-		f.Errorf("the chart has %d accepted rounds with entries and %d without, expected both", roundCounts[true], roundCounts[false])
+		f.Errorf("the chart has %d regular rounds with entries and %d without, expected both", roundCounts[true], roundCounts[false])
 	}
 }
 

@@ -90,11 +90,13 @@ func TestNoKindOfClientStarvesAnother(parent *testing.T) {
 	} {
 		t.Run(load.name, func(parent *testing.T) {
 			t := newMemberTest(parent, 1)
+			t.node = new(*t.node) // A load that makes the node fall behind starves its readers, so this client repeats no 503.
+			t.node.Client = must.Get(client.New(t.node.APIURL, t.node.APIToken))
+			defer t.node.Client.Close()
 			t.startClients(load.clientCount, load.text, load.expectedCode)
 			var cancel context.CancelFunc
 			t.ctx, cancel = context.WithTimeout(t.ctx, starvationTimeout)
 			defer cancel()
-			t.node.Client.Close()
 			for _, path := range []string{"/healthz", "/metrics", "/v1/health", "/v1/status", "/v1/inbox"} {
 				t.expectResponse(path, http.StatusOK, "")
 			}
