@@ -51,8 +51,12 @@ func testRestoredBlock(f *fixture) {
 	f.postText("", strings.Repeat("\n", 8)+"TSTU5550002 is on hold")
 	f.waitForText(latestPost+" pre", "on hold")
 	f.clickElement(latestPost + " .status a")
-	f.clickElement("#block-list > :nth-child(2) summary")
-	f.clickElement("#block-list > :nth-child(2) .show")
-	f.waitForText("#block-list > :nth-child(2) .receipt", "Receipt")
+	f.waitForText("#block-list pre", "on hold")
+	// A block that closes a void round has no entry to show.
+	row := fmt.Sprintf("#block-list > :nth-child(%d)", 1+runAction(f.tab, chromedp.Evaluate[int](
+		`[...document.querySelectorAll("#block-list summary > :last-child")].findIndex((count, index) => index > 0 && parseInt(count.textContent) > 0)`)))
+	f.clickElement(row + " summary")
+	f.clickElement(row + " .show")
+	f.waitForText(row+" .receipt", "Receipt")
 	f.expectRestoredView("#block-list pre a", "#block-list [open]", func() {})
 }

@@ -103,12 +103,17 @@ func (d *deployment) checkLedger() {
 	for name, w := range d.workloads {
 		d.waitForEmptyOutbox(name)
 		entryCount += w.acceptedCount
+		replacedCount := 0
 		for index := range w.acceptedCount {
 			submission := w.buildSubmission(index)
 			if d.hasSuccession && d.isReplaced(w.member, submission) {
+				replacedCount++
 				continue
 			}
 			expected[submission.OrderingKey] = append(expected[submission.OrderingKey], string(submission.Payload))
+		}
+		if replacedCount > maxQueuedCount {
+			d.Errorf("%d entries of %s have failed as round_replaced, expected at most the %d that were unsaved", replacedCount, name, maxQueuedCount)
 		}
 	}
 	for _, payload := range d.listPayloads() {
