@@ -19,37 +19,20 @@ func (d *deployment) getAdminFlags(group string) string {
 	return "--genesis genesis.json --admin " + d.nodes[group+"-3"].httpAddress
 }
 
-// proposeChange writes the file proposal. With --activate-connected it asks the aggregator, which
-// must succeed unless it has lost that role since the lookup.
-func (d *deployment) proposeChange(proposal, flags string) {
-	d.Helper()
-	if !strings.Contains(flags, "--activate-connected") {
-		d.runCommand("change propose %s %s %s", proposal, d.getAdminFlags("north"), flags)
-		return
-	}
-	d.waitUntil(func() error {
-		aggregator := d.findAggregator("north")
-		output, code := d.executeCommand(fmt.Sprintf("change propose %s --genesis genesis.json --admin %s %s", proposal, aggregator.httpAddress, flags))
-		if code == 0 {
-			return nil
-		}
-		err := fmt.Errorf("change propose at %s has exit code %d: %s", aggregator.Name, code, output)
-		if code != 1 || !strings.Contains(output, "this server is not its group's aggregator") {
-			d.Fatal(err)
-		}
-		return err
-	})
-}
-
-// saveChange proposes a change, has each operator sign a copy against its own
-// replica, and submits the copies. It returns the height of the change.
+// saveChange proposes a change, and returns the result of saveProposal.
 func (d *deployment) saveChange(flags string) uint64 {
 	d.Helper()
 	d.sequence++
 	proposal := fmt.Sprintf("change-%d.json", d.sequence)
-	d.proposeChange(proposal, flags)
+	d.runCommand("change propose %s %s %s", proposal, d.getAdminFlags("north"), flags)
+	return d.saveProposal(proposal, strings.Contains(flags, "--allow-pause"))
+}
+
+// saveProposal has each operator sign a copy against its own replica, and submits the copies.
+// It returns the height of the change.
+func (d *deployment) saveProposal(proposal string, isPauseAllowed bool) uint64 {
+	d.Helper()
 	var copies []string
-	isPauseAllowed := strings.Contains(flags, "--allow-pause")
 	for _, group := range groupNames {
 		if len(copies) == len(groupNames)-1 {
 			if output := d.expectExitCode(1, "change submit %s %s", strings.Join(copies, " "), d.getAdminFlags(group)); !strings.Contains(output, "signature") {

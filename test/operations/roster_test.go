@@ -1,11 +1,14 @@
 package operations
 
 import (
+	"crypto/rand"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
+	"meridian.example/meridian/internal/cli/ceremony"
 	"meridian.example/meridian/internal/server/admin"
 	"meridian.example/meridian/internal/testutil"
 )
@@ -23,6 +26,37 @@ func (d *deployment) findAggregator(group string) (aggregator *node) {
 		return err
 	})
 	return aggregator
+}
+
+// proposeActivation writes a proposal with --activate-connected, which must activate the members expected.
+// It is repeated only if the aggregator has lost that role, or has itself reported one of them as gone.
+func (d *deployment) proposeActivation(expected []string) (proposal string) {
+	d.Helper()
+	d.waitUntil(func() error {
+		aggregator := d.findAggregator("north")
+		areConnected := func() bool {
+			var presence admin.Presence
+			text, err := aggregator.fetchText("/v1/presence")
+			return err == nil && json.Unmarshal([]byte(text), &presence) == nil && slices.Equal(presence.ConnectedPending, expected)
+		}
+		if !areConnected() {
+			return fmt.Errorf("%s does not report %v as connected", aggregator.Name, expected)
+		}
+		proposal = rand.Text() + ".json"
+		output, code := d.executeCommand(fmt.Sprintf("change propose %s --genesis genesis.json --admin %s --activate-connected --json", proposal, aggregator.httpAddress))
+		var review ceremony.Review
+		if code == 0 {
+			if d.decodeJSON(output, &review); slices.Equal(review.Activated, expected) {
+				return nil
+			}
+		}
+		err := fmt.Errorf("change propose at %s has exit code %d, expected 0 and the activation of %v: %s", aggregator.Name, code, expected, output)
+		if !strings.Contains(output, "this server is not its group's aggregator") && (code != 0 || areConnected()) {
+			d.Fatal(err)
+		}
+		return err
+	})
+	return proposal
 }
 
 func TestRosterMoreThanDoublesInTwoChanges(t *testing.T) {
@@ -75,7 +109,8 @@ func TestRosterMoreThanDoublesInTwoChanges(t *testing.T) {
 		t.Error("the ledger has an entry of a pending member")
 	}
 
-	d.applyChange("--activate-connected")
+	d.waitForHeight(d.saveProposal(d.proposeActivation(connected), false) + 2)
+	d.waitForAllNodes()
 	d.waitUntil(func() error {
 		_, err := d.nodes[observerName].fetchText("/v1/entries/" + queued.ID.String() + "/receipt")
 		return err

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/tools/devnet"
 	"meridian.example/meridian/ledger"
 )
 
@@ -38,6 +39,7 @@ type storedOutbox struct {
 	// isSaved has the IDs of the entries from the first submission up to scannedHeight.
 	isSaved       map[ledger.Hash]bool
 	scannedHeight uint64
+	isPaused      bool
 }
 
 // submitRecords submits count records with randomSize incompressible bytes each, as a batch if there are several.
@@ -155,6 +157,20 @@ func (o *storedOutbox) waitForFirstEntry(r *storedRecord) {
 	})
 }
 
+// keepPartlySaved pauses the observer if half of a record of partlySaved is in the ledger. That happens only
+// when the entry that stops the ledger is rounds late. The caller resumes the observer.
+func (o *storedOutbox) keepPartlySaved() {
+	for _, r := range o.partlySaved {
+		if o.isPaused {
+			return
+		}
+		if savedCount, entryCount := o.countSavedEntries(r); 2*savedCount > entryCount {
+			o.isPaused = true
+			o.requireSuccess(o.nodes[observerName].Pause())
+		}
+	}
+}
+
 // requirePartlySaved runs once the earlier release has stopped saving blocks.
 func (o *storedOutbox) requirePartlySaved() {
 	for _, r := range o.partlySaved {
@@ -246,12 +262,16 @@ func (o *storedOutbox) checkInbox(name string, ordersRecords bool) {
 }
 
 // submitUntilLogged has customs seal independent records to the observer, several a round, until the log of name has text.
-func (d *deployment) submitUntilLogged(text, name string) (bodies []string) {
+// stored may be nil.
+func (d *deployment) submitUntilLogged(text, name string, stored *storedOutbox) (bodies []string) {
+	defer d.controlNodes((*devnet.Process).Resume, observerName)
 	for !strings.Contains(d.readFile(name+"/log"), text) && len(bodies) < timeoutRounds {
 		body := fmt.Sprint("last record ", len(bodies))
 		_, err := d.nodes["customs"].client.Submit(d.Context(), client.Submission{Payload: []byte(body), Recipients: []string{observerName}, OrderingKey: body})
 		d.requireSuccess(err)
-		bodies = append(bodies, body)
+		if bodies = append(bodies, body); stored != nil {
+			stored.keepPartlySaved()
+		}
 		time.Sleep(roundDuration / 2)
 	}
 	return bodies

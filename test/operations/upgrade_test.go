@@ -148,7 +148,7 @@ func (r release) checkUpgrade(t *testing.T) {
 		stored = d.fillOutbox()
 	}
 	uncertified := d.submitEntry("carrier", uncertifiedPayload)
-	lastBodies := d.submitUntilLogged(uncertifiedPayload, "west-1")
+	lastBodies := d.submitUntilLogged(uncertifiedPayload, "west-1", stored)
 	d.waitForLogText(uncertifiedPayload, listReplicaNames("west")...)
 	d.waitForLastBlock(replicas...)
 	if r.hasPacks {
