@@ -4,7 +4,7 @@
 
 In [the world load's second run](reference-network.md#the-third-question-again), half of the workers had collected at 42 ms and the candidate came at 469 ms. The p99 was 3.59 s against a limit of 1.03.
 The report blamed stolen time: it named the last worker of 42 rounds in 89 as a victim of its host. We believed that, and planned to hide slow workers behind speculation.
-**That guess was mostly wrong.** We then listed every round with each server's stage times and counters, and every slow entry with its author and round.
+**Until the audit, that guess was wrong.** We then listed every round with each server's stage times and counters, and every slow entry with its author and round.
 
 ## What each step waited for
 
@@ -17,6 +17,16 @@ The report blamed stolen time: it named the last worker of 42 rounds in 89 as a 
 | Selection to the candidate | 104; 45 to 500 | The floor of 45 to 55 ms is the commitments, 15 ms of link for the sums, and decoding. The rest is the tables. Idle replicas had been ejected, so busy workers summed most slices |
 | Candidate to the first bytes for members | 50 to 75 | Two messages and 30 ms of link. The content could also wait for a sync of the consensus state |
 | The first 130 ms of the fan-out | | Links carried 300 to 650 Mbit/s of datagrams, and later 1,200, which queued the servers' messages |
+
+Stolen time does explain the tail after the audit. We grouped the rounds by the most cores that a contributing worker had lost in the 250 ms before its list. A worker needs about two of its four, with its tunnel.
+
+| Stolen cores | Rounds | Audit to candidate, median and 90th percentile, ms | In the first run |
+| --- | ---: | --- | --- |
+| 0.7 to 1.2 | 29 | 140, 224 | 148, 159 |
+| 1.2 to 1.8 | 63 | 157, 267 | 174, 415 |
+| More | 24 | 300, 403 | 251, 434 |
+
+Four workers, which were ejected and readmitted in turn, made 19 of those 24 rounds. Only one of the 24 was void, so refusing such a worker's list would cost as many entries as it saves.
 
 Computing is not the limit. Under its mutex, an aggregator spent 2 ms on 15 lists, 5 on the bundles, 2 on the slices and 7 on the sums, with 120 members; 10,000 add 6 ms. A collection stopped a quiet
 server for 0.3 ms, and the noisiest for 2 to 3. A worker's profile has no function above 5% but the system calls.
@@ -63,7 +73,7 @@ loses six rounds instead of two, but then none, where it used to lose two in 66.
 | --- | --- |
 | An ejected worker assumes no backlog, and is not waited for after one overdue list | 130 to 250 ms in all but the first of the rounds above; not measured |
 | That rule only for a worker with under a twelfth of the roster | We first applied it to all. In groups of five with slow aggregator links, the simulator's p99 rose from 4.5 to 6.4 s, because a fifth of the members lost rounds while they left |
-| TCP between servers repeats a segment after 50 ms, on Linux 6.15 and later | One dropped message on loopback took 57 to 61 ms instead of 205 to 212. The tail of the tables looks like such timeouts, but we could not prove that |
+| TCP between servers repeats a segment after 50 ms, on Linux 6.15 and later | One dropped message on loopback took 57 to 61 ms instead of 205 to 212. We suspected such timeouts in the tail of the tables, but stolen time explains that better |
 | A replica whose list is missing sums no slice | The round in which a replica dies needs no fallback, which took 115 ms in the simulator. `TestReplicaWithoutAListSumsNoSlice` |
 | The content leaves before the consensus state is synced | One sync, about 2 ms; not measured |
 
@@ -74,6 +84,7 @@ loses six rounds instead of two, but then none, where it used to lose two in 66.
 | Tables before the verdict, and corrections after it | A worker had 2 rejected shares a round, so about 86% would send a correction, which is as large as a table. The second barrier would stay |
 | Rejected shares as the corrections | 50 shares are 3.5 MB. Only the aggregator may see them, so that gains about 25 ms, and a lost worker's 400 would need a second mechanism |
 | A list timeout that follows the peers | Dropping a worker delays 4% of a round's entries by a second. Against a p99 of 1.8 s that equals about 500 ms of waiting, and the timeout is 230 ms after the peers |
+| A starved worker pauses its fan-out until its table has left | It would free a core and the queue ahead of the table. But we cannot reproduce a starved tunnel on one machine, and a link at 87% needs long to make up a pause |
 | The aggregator as a fifth reducer | 12 ms, but the selection's messages would queue behind 4.4 MB |
 | Content from the idle replicas | 16% more links, or 60 ms. It needs a further connection for a seventh of the members, and fills the links that sum and order |
 | K = 296, the least that `Derive` accepts | 7.5% fewer bytes, or 32 ms. A backlog would drain a quarter slower |
