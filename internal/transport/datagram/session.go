@@ -26,6 +26,8 @@ const (
 	minBurstLength = 3
 	// MaxBurstSize and maxBurstLength are what one write with segmentation offload takes.
 	MaxBurstSize, maxBurstLength = 65_000, 64
+	// maxTimerLag is the delay of a server's burst that its next ones make up for.
+	maxTimerLag = 8 * time.Millisecond
 )
 
 var (
@@ -51,6 +53,8 @@ type Session struct {
 	lastSequenceNumber, lastShardNumber uint32
 	sealedSize                          int64
 	nextBurstTime                       time.Duration
+	// allowedLag is maxTimerLag from when a server's shard has waited for nextBurstTime until none is left, and otherwise 0.
+	allowedLag time.Duration
 
 	// reportedShardNumber is the latest lastShardNumber that a report has reached, whatever the cutoff is.
 	reportedShardNumber uint32
@@ -128,9 +132,13 @@ func (s *Session) FillBurst(buffer []byte, now, interval time.Duration) (burst B
 	}
 	b := s.findSendableBlock(s.takeFrame, s.datagramSize, now)
 	if b == nil {
+		s.allowedLag = 0
 		return burst, 0, nil
 	}
 	if s.nextBurstTime >= now+interval {
+		if !s.isClient {
+			s.allowedLag = maxTimerLag
+		}
 		return burst, s.nextBurstTime, nil
 	}
 	burst.SegmentSize = b.shardSize + shardOverhead
@@ -147,7 +155,7 @@ func (s *Session) FillBurst(buffer []byte, now, interval time.Duration) (burst B
 		b.unsent, b.sentCount, s.lastShardNumber = b.unsent[1:], b.sentCount+1, s.lastSequenceNumber
 		s.recordDatagram(sentDatagram{s.lastSequenceNumber, index, b, now})
 	}
-	s.nextBurstTime = max(s.nextBurstTime, now) + time.Duration(float64(len(burst.Data))/rate*float64(time.Second))
+	s.nextBurstTime = max(s.nextBurstTime, now-s.allowedLag) + time.Duration(float64(len(burst.Data))/rate*float64(time.Second))
 	return burst, 0, nil
 }
 
