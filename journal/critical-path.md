@@ -75,6 +75,7 @@ loses six rounds instead of two, but then none, where it used to lose two in 66.
 | That rule only for a worker with under a twelfth of the roster | We first applied it to all. In groups of five with slow aggregator links, the simulator's p99 rose from 4.5 to 6.4 s, because a fifth of the members lost rounds while they left |
 | TCP between servers repeats a segment after 50 ms, on Linux 6.15 and later | One dropped message on loopback took 57 to 61 ms instead of 205 to 212. We suspected such timeouts in the tail of the tables, but stolen time explains that better |
 | A replica whose list is missing sums no slice | The round in which a replica dies needs no fallback, which took 115 ms in the simulator. `TestReplicaWithoutAListSumsNoSlice` |
+| A server's datagram session makes up for late timers, by up to 8 ms | It had lost each delay, and so missed the rate that its worker had booked. With timers 3 ms late, 683 KB take 48 ms instead of 80 in `TestServerKeepsItsRateDespiteLateTimers`. That 62% matches the slow start of the fan-out, which cost about 60 ms |
 | The content leaves before the consensus state is synced | One sync, about 2 ms; not measured |
 
 ## Not built
