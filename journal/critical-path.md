@@ -99,3 +99,6 @@ loses six rounds instead of two, but then none, where it used to lose two in 66.
    in the same round and before any sum has left a group. It needs a spare preparation of the decoys, a second sum from every worker, and a review: the two sums differ by few members.
 2. **The fan-out takes 430 of 500 ms,** and a near member's entry must be ready about 130 ms before its round. With a candidate at 250 ms, that gives near members a p99 of about 1.35 s on perfect hosts.
 3. **The hosts of the members.** No server can help an author whose machine stops.
+
+At 400 entries a second, `Derive` gives rounds of 250 ms, K = 376, 24 writes and 512 cells a projection, so a share has twice the cells and comes twice as often. 1,000 such members and their servers
+kept 24 of one machine's 32 threads busy, and none of six runs ended within 80 s. We did not find out in which step they stopped.
