@@ -171,6 +171,14 @@ were the slowest, the p99 is 4.1 s. 873 members had not reached the final block 
 
 A server's process took 0.72 cores on average, and a real idle member 6.1% of a core. Aggregators changed 5 times instead of 18, and members changed their worker 4,145 times instead of 19,704. There were 17 ejections.
 
+## The fifth question
+
+Three things have changed since: workers wait only for members that are slow in most rounds, aggregators move to quiet hosts, and an empty block closes a void round. All three answer stragglers among 90 noisy machines,
+which one machine does not have. What do they gain at the world load, and what does the loss of a replica and a worker in each group cost there? That has never been measured.
+One run of 120 s with the loss in its middle answers both, on the machines of the third question.
+
+The machines of the first question then repeat the slow and the killed aggregators. Four more hosts run [a member on three machines](replicated-member.md) in that ledger, because only separate hosts can lose power one at a time.
+
 ## What stands in the way
 
 1. **The links.** Three quarters of a healthy round is the fan-out at the link rate. With one server of a group lost, the others are 90% full, rounds overlap, and every server message queues.
