@@ -50,7 +50,7 @@ var removals = []removal{
 	newRemoval("keys change without limit", "internal/member/public", "TestGroupCannotRepeatTheWritersWork",
 		"internal/member/public/session_keys.go", "k.changeCount+1", "0"),
 	newRemoval("a muted member counts", "internal/member/public", "TestMemberThatDelayedFramesMuteIsNoParticipant",
-		"internal/member/public/shares.go", "n.isWriterMuted(state, r.header.Round)", "false"),
+		"internal/member/public/session_keys.go", "n.withholdIfMuted(number)", "$0 && false"),
 	newRemoval("a member counts during its barrier", adversaryPackage, "TestMemberCountsOnlyInRoundsInWhichItCanWrite",
 		"internal/member/public/shares.go", "n.isWriterMuted(state, r.header.Round)", "false"),
 	newRemoval("a table of mostly muted members has their attempts", adversaryPackage, "TestTableOfMostlyMutedMembersHasOnlyDecoys",

@@ -40,6 +40,10 @@ type submittedRound struct {
 	wasStalled, hasLossyPath bool
 	// hasParity is true if all its connections had node.SendState.HasParity.
 	hasParity bool
+	// isWithheld is the result of withholdIfMuted.
+	isWithheld bool
+	// These have bit g set once group g has reported the outcome, and once it has sent any later report.
+	outcomeGroups, contactGroups uint8
 }
 
 // trafficTotals counts round frames since the start.
@@ -54,6 +58,8 @@ type trafficTotals struct {
 type submissionHistory struct {
 	submissions []submittedRound
 	totals      trafficTotals
+	// withheldRound is 0 unless the latest shares are withheld.
+	withheldRound uint64
 }
 
 // addSubmission replaces any submissions that are not older than sent, which a backward
@@ -65,6 +71,7 @@ func (h *submissionHistory) addSubmission(sent submittedRound) {
 	for index := range h.submissions {
 		h.totals.earlier[index] = h.submissions[index].RoundTraffic
 	}
+	sent.isWithheld = sent.Round == h.withheldRound
 	h.submissions = append(h.submissions, sent)
 	h.totals.sentRoundCount++
 	h.totals.uploadBytes += uint64(sent.UploadBytes)
@@ -81,6 +88,7 @@ func (h *submissionHistory) findSubmission(c *connection, round uint64) (index i
 }
 
 func (h *submissionHistory) recordArrival(c *connection, report protocol.Report) {
+	h.recordContact(c, report)
 	if index, isFound := h.findSubmission(c, report.SubmissionRound); isFound {
 		sent := &h.submissions[index]
 		sent.arrivalDelay = max(sent.arrivalDelay, time.Unix(0, report.ArrivalTime).Sub(sent.windowTime), 1)
@@ -160,8 +168,11 @@ func (h *submissionHistory) recordOutcome(c *connection, round uint64, outcome p
 		return nil
 	}
 	sent := &h.submissions[index]
-	if outcome != protocol.OutcomeAccepted && sent.sequence < sequence {
-		// A change voids the rounds in progress. That is no reason to leave a worker.
+	if outcome != protocol.OutcomeUnknown {
+		sent.outcomeGroups |= 1 << c.group
+	}
+	if outcome != protocol.OutcomeAccepted && sent.sequence < sequence || sent.isWithheld {
+		// A change voids the rounds in progress. Neither that nor a withheld share is a reason to leave a worker.
 		return nil
 	}
 	if outcome == protocol.BlameGroup(c.group) {

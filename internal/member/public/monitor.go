@@ -46,8 +46,6 @@ func (h *tableHistory) addTable(state ledger.TableState) {
 
 // monitor counts how long conditions last, and holds the alarms.
 type monitor struct {
-	// mutedRounds is from checkMuting.
-	mutedRounds int
 	alarmSet
 	// disconnectedRounds counts consecutive rounds without a worker in some group, and
 	// stalledRounds those in which the chain stayed at stalledHeight.

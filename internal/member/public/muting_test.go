@@ -11,8 +11,8 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-// countShares runs roundCount rounds, and counts the shares that name keys and so can be accepted. Of those,
-// mutedCount count as participants although the writer may make no attempt, because it lacks a header or a lease.
+// countShares runs roundCount rounds, and counts the shares that name keys and so count as participants.
+// In mutedCount of them the writer may make no attempt, because it lacks a header or a lease.
 func (s *fixture) countShares(roundCount int) (listedCount, mutedCount int) {
 	for takenCount := 0; takenCount < roundCount; s.processIgnoringErrors() {
 		hadLateParts, view := s.sender.shares != nil && s.sender.shares.lateParts[0] != nil, s.getView()
@@ -26,7 +26,7 @@ func (s *fixture) countShares(roundCount int) (listedCount, mutedCount int) {
 		if s.selectFinalDigest(view.Tip, round) != (attempt.Digest{}) {
 			listedCount++
 			hasLease := slices.ContainsFunc(view.AttendedRounds, func(attended uint64) bool { return round <= protocol.GetAttemptWindowEnd(time.Second, attended, 0) })
-			if (!hasLease || !view.IsInAttemptWindow(round)) && !shares.header.IsMuted {
+			if !hasLease || !view.IsInAttemptWindow(round) {
 				mutedCount++
 			}
 		}

@@ -5,7 +5,6 @@ package public
 // share is marked as muted. It keeps a paused ledger going and earns a lease, but is no part of an anonymity set.
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -67,19 +66,6 @@ func (w *writerReadiness) trackLeases(view *mailbox.View, headers *headerHistory
 		case header.height < view.Tip.Height && header.round >= w.leaseEnd:
 			w.takeoverRound = max(w.takeoverRound, getWindowEnd(header.round, header.namedRounds))
 		}
-	}
-}
-
-// checkMuting raises an alarm if the member stays muted although it has passed its barrier and blocks arrive.
-func (n *Node) checkMuting(state *chainState, header *protocol.SubmissionHeader) {
-	l := n.links
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	isUnexplained := header.IsMuted && l.barrier.round != 0 && state.tip.Round >= l.barrier.round && l.monitor.stalledRounds < alarmRounds
-	l.monitor.mutedRounds = countConsecutive(l.monitor.mutedRounds, isUnexplained)
-	// An absence mutes a member for an attempt window.
-	if l.monitor.mutedRounds >= maxStalledRounds+int(protocol.GetAttemptWindow(state.tip.Configuration.Parameters.RoundDuration)) {
-		l.monitor.raiseAlarm(Alarm{AlarmExcluded, fmt.Sprintf("headers or reports arrive too late for this node to write, so it takes no part in round %d", header.Round)}, alarmRounds)
 	}
 }
 

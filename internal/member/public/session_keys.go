@@ -128,10 +128,13 @@ func (n *Node) selectWriterKeys(tip ledger.Tip, number uint64) [ledger.GroupCoun
 
 // selectFinalDigest returns the digest that the late parts of round number name. It is zero if dials may have
 // paused the writer ever since the keys changed, because its offer would then have the earlier keys. The
-// member is told of a miss, whereas an accepted, empty share would mute it unseen.
+// member is told of a miss, whereas an accepted, empty share would mute it unseen. It is also zero for a withheld share.
 func (n *Node) selectFinalDigest(tip ledger.Tip, number uint64) attempt.Digest {
 	k := &n.links.keys
 	selected := k.selectKeys(tip, number, true)
+	if n.withholdIfMuted(number) {
+		return attempt.Digest{}
+	}
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	// A pause begins getPrepareLead before the maintenance that dials.

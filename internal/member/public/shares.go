@@ -100,7 +100,6 @@ func (n *Node) finishShares(state *chainState) (err error) {
 	defer clear(ciphertexts[:])
 	keys := n.selectFinalDigest(state.tip, r.header.Round)
 	r.header.IsMuted = n.isWriterMuted(state, r.header.Round)
-	n.checkMuting(state, &r.header)
 	// A round beyond the attempt window has no attempts. Take would close all earlier
 	// rounds, to which ledger time can return.
 	latest := n.links.headers.getHeaders(state).latest[0]
