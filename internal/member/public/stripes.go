@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	// sourceShiftRounds is how long the member takes contents from other groups after it missed one.
-	sourceShiftRounds = 64
+	// sourceShiftRounds is how long the member takes contents from other groups after it missed one. Those serve it
+	// after their own members, so a single timeout, which any stall of a worker causes, counts only for briefShiftRounds.
+	sourceShiftRounds, briefShiftRounds = 64, 4
 	// transitRounds is how long the stripes of a replaced request keep arriving on a long path.
 	transitRounds = 4
 )
@@ -23,7 +24,9 @@ type stripeSelector struct {
 	// the one that sends nothing.
 	shift     int
 	shiftTime time.Duration
-	isSpread  bool
+	// isBrief is true if the only miss of the recent sourceShiftRounds was a timeout.
+	isBrief  bool
+	isSpread bool
 	// slowUntil is sourceShiftRounds after the latest content that has not arrived in time.
 	slowUntil time.Duration
 	// requested is the latest request, and hasMissed is true if a content has been invalid since.
@@ -63,7 +66,7 @@ func (s *stripeSelector) hasLostStripes(now time.Duration) bool {
 // selectStripes returns a request that determines a block if any group has an active worker.
 func (s *stripeSelector) selectStripes(pool *workerPool, active [ledger.GroupCount]*workerRecord, path pathEstimate, now time.Duration) stripeRequest {
 	isSpread := path.hasLoss || path.isLong && now < s.slowUntil
-	if now-s.shiftTime >= sourceShiftRounds*pool.getRoundDuration() || isSpread != s.isSpread {
+	if shiftRounds := (now - s.shiftTime) / pool.getRoundDuration(); shiftRounds >= sourceShiftRounds || s.isBrief && shiftRounds >= briefShiftRounds || isSpread != s.isSpread {
 		s.shift, s.isSpread = 0, isSpread
 	}
 	if isSpread {
@@ -122,14 +125,16 @@ func (r stripeRequest) spreadStripes(pool *workerPool, shift int, now time.Durat
 // recordMiss moves on to the next group.
 func (s *stripeSelector) recordMiss(now, roundDuration time.Duration) {
 	if !s.isSpread || s.shift == 0 || now-s.shiftTime >= transitRounds*roundDuration {
-		s.shift, s.shiftTime = s.shift+1, now
+		s.shift, s.shiftTime, s.isBrief = s.shift+1, now, false
 	}
 }
 
 // recordTimeout is recordMiss for a content that has not arrived, if one group can have caused that.
 func (s *stripeSelector) recordTimeout(now, roundDuration time.Duration) {
-	s.slowUntil = now + sourceShiftRounds*roundDuration
 	if s.requested.count <= 1 || s.shift > 0 {
+		isBrief := s.shift == 0 && now >= s.slowUntil
 		s.recordMiss(now, roundDuration)
+		s.isBrief = isBrief
 	}
+	s.slowUntil = now + sourceShiftRounds*roundDuration
 }

@@ -50,3 +50,24 @@ func TestStripeRequestsOfALongPath(t *testing.T) {
 	requireRequest("after corrupt stripes without group 1", lossy, 5*time.Second, "3 of 0101--")
 	requireRequest("after sourceShiftRounds", lossy, 69*time.Second, "4 of 010122")
 }
+
+func TestOnlyARepeatedTimeoutShiftsTheSourceForLong(t *testing.T) {
+	pool := &workerPool{identity: &identity{configuration: &ledger.Configuration{Parameters: ledger.DefaultParameters()}}}
+	for group := range uint8(ledger.GroupCount) {
+		pool.workers[group] = []*workerRecord{newReadyWorker()}
+		pool.workers[group][0].connection.group = group
+	}
+	var selector stripeSelector
+	for _, step := range []struct {
+		round      time.Duration
+		hasTimeout bool
+		expected   uint8
+	}{{10, true, 1}, {13, false, 1}, {14, false, 0}, {18, true, 1}, {81, false, 1}, {82, false, 0}} {
+		now := step.round * time.Second
+		if step.hasTimeout {
+			selector.recordTimeout(now, time.Second)
+		}
+		selector.requested = selector.selectStripes(pool, pool.selectActiveWorkers(now), pathEstimate{}, now)
+		testutil.RequireEqual(t, fmt.Sprintf("group of the source at %v", now), selector.requested.sources[0].group, step.expected)
+	}
+}
