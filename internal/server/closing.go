@@ -8,7 +8,9 @@ import (
 	"slices"
 
 	"meridian.example/meridian/internal/codec"
+	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/server/liveness"
 	"meridian.example/meridian/ledger"
 )
 
@@ -36,18 +38,18 @@ func (s *Server) closeVoidRound() {
 	}
 	hash := protocol.ComputeCandidateHash(s.identity.LedgerID, configuration, codec.Marshal(candidate))
 	isRequested := slices.ContainsFunc(signers[:], func(signer ledger.ServerID) bool { return s.replica.HasEndorsement(round, signer, hash) })
-	if hash != s.supervision.closingHash && (isRequested || hasFailedAggregator || s.aggregator.IsLostByServers(round, s.decidedCandidate.Aggregators)) {
+	if hash != s.supervision.closingHash && (isRequested || hasFailedAggregator || s.aggregator.IsLostByServers(round, s.decidedCandidate.Aggregators, s.hasFailed)) {
 		s.supervision.closingHash = hash
 		s.identity.EndorseCandidate(candidate, s.send)
 	}
 }
 
-// selectClosingSigners returns the aggregators of round, with the successors of those that have failed.
+// selectClosingSigners returns the aggregators of round, with the successors of those that are not ready.
 func (s *Server) selectClosingSigners(round uint64) (signers [ledger.GroupCount]ledger.ServerID, hasFailedAggregator, isElected bool) {
 	for group := range uint8(ledger.GroupCount) {
 		signers[group], isElected = s.detector.GetAggregator(group, round)
 		if isElected && !s.detector.IsReady(signers[group]) {
-			hasFailedAggregator = true
+			hasFailedAggregator = hasFailedAggregator || s.hasFailed(signers[group])
 			signers[group], isElected = s.detector.GetNextAggregator(group)
 		}
 		if !isElected {
@@ -55,4 +57,19 @@ func (s *Server) selectClosingSigners(round uint64) (signers [ledger.GroupCount]
 		}
 	}
 	return signers, hasFailedAggregator, isElected
+}
+
+// hasFailed reports whether waiting for server id is futile. A process whose kernel still acknowledges
+// heartbeats is only stalled, and gets twice the failure timeout: a late block costs distant members less than a retry.
+func (s *Server) hasFailed(id ledger.ServerID) bool {
+	l := s.findLink(id)
+	if l == nil || l.outbound == nil || s.detector.IsLive(id) {
+		return !s.detector.IsReady(id)
+	}
+	queue, hasState := l.outbound.connection.(node.SendQueue)
+	if !hasState || l.outbound.closeCause.Load() != nil || s.options.Host.Now()-l.liveTime >= liveness.FailureTimeout+liveness.HeartbeatInterval {
+		return true
+	}
+	state := queue.GetSendState()
+	return !state.IsConnected || state.SilentDuration >= liveness.FailureTimeout/2
 }

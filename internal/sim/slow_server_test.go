@@ -121,8 +121,10 @@ type serviceMeter struct {
 // serviceCost describes one measurement.
 type serviceCost struct {
 	p50, p99, maxLatency time.Duration
-	voidCount            int
-	aggregatorChanges    [ledger.GroupCount]int
+	// nearP99 leaves out the far members.
+	nearP99           time.Duration
+	voidCount         int
+	aggregatorChanges [ledger.GroupCount]int
 	// wrongAlarms describes the slow servers that an alarm has not named as expected.
 	wrongAlarms []string
 	// workerChanges is the mean per member, over all groups.
@@ -130,8 +132,8 @@ type serviceCost struct {
 }
 
 func (c serviceCost) String() string {
-	return fmt.Sprintf("p50 %.2f s, p99 %.2f s, maximum %.2f s, %d rounds without a block, aggregator changes %v, %.2f worker changes per member",
-		c.p50.Seconds(), c.p99.Seconds(), c.maxLatency.Seconds(), c.voidCount, c.aggregatorChanges, c.workerChanges)
+	return fmt.Sprintf("p50 %.2f s, p99 %.2f s, near p99 %.2f s, maximum %.2f s, %d rounds without a block, aggregator changes %v, %.2f worker changes per member",
+		c.p50.Seconds(), c.p99.Seconds(), c.nearP99.Seconds(), c.maxLatency.Seconds(), c.voidCount, c.aggregatorChanges, c.workerChanges)
 }
 
 // startServiceMeter builds the reference network, calls prepare, and lets it settle.
@@ -221,16 +223,22 @@ func (meter *serviceMeter) finishMeasurement() serviceCost {
 		workerChanges: float64(s.recovery.workerChangeCount) / float64(len(meter.traces)),
 	}
 	s.runUntil(s.now + 8*time.Second)
-	var latencies []time.Duration
+	var latencies, nearLatencies []time.Duration
 	for m := range meter.traces {
+		isFar := slices.Contains(s.listFarMembers(), m)
 		for submitTime := meter.startTime; submitTime < endTime; submitTime += 50 * time.Millisecond {
 			latency := meter.computeLatency(m, submitTime)
+			if !isFar {
+				nearLatencies = append(nearLatencies, latency)
+			}
 			if latencies = append(latencies, latency); latency > 3*time.Second && (submitTime-meter.startTime)%time.Second == 0 {
 				s.logf("an entry of %s at %v waits for %v", m.name, submitTime, latency.Round(time.Millisecond))
 			}
 		}
 	}
 	slices.Sort(latencies)
+	slices.Sort(nearLatencies)
+	cost.nearP99 = nearLatencies[len(nearLatencies)*99/100]
 	cost.p50, cost.p99, cost.maxLatency = latencies[len(latencies)/2], latencies[len(latencies)*99/100], latencies[len(latencies)-1]
 	return cost
 }

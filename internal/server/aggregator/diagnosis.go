@@ -89,7 +89,7 @@ func (a *Aggregator) HasEndorsed(number uint64) bool {
 
 // IsLostByServers reports whether round number cannot succeed for another reason than absent members.
 // previous had the latest block. After a change of committee, workers do not list the members that name its keys.
-func (a *Aggregator) IsLostByServers(number uint64, previous protocol.Committee) bool {
+func (a *Aggregator) IsLostByServers(number uint64, previous protocol.Committee, hasFailed func(ledger.ServerID) bool) bool {
 	switch r := a.rounds[number]; {
 	case r == nil || r.audit == nil:
 		return false
@@ -98,7 +98,7 @@ func (a *Aggregator) IsLostByServers(number uint64, previous protocol.Committee)
 	case r.failure == telemetry.VoidTooFewParticipants:
 		return r.committee != previous || slices.Max(r.audit.listedCounts[:]) >= a.Configuration.MinParticipants()
 	}
-	return slices.ContainsFunc(a.ListAwaitedServers(number), func(id ledger.ServerID) bool { return !a.IsReady(id) })
+	return slices.ContainsFunc(a.ListAwaitedServers(number), hasFailed)
 }
 
 // findShortGroup returns the group that listed the fewest members, if only some groups
