@@ -6,13 +6,16 @@ package server
 
 import (
 	"slices"
+	"time"
 
 	"meridian.example/meridian/internal/codec"
-	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/protocol"
-	"meridian.example/meridian/internal/server/liveness"
 	"meridian.example/meridian/ledger"
 )
+
+// maxStallDuration is how long a round waits for a server that may resume. A block that is
+// a second late costs distant members less than a retry.
+const maxStallDuration = 1500 * time.Millisecond
 
 // closeVoidRound endorses the closing candidate of the latest used round, if this replica knows that the
 // round is void or another signer has done so. Each of them could void the round anyway.
@@ -40,36 +43,32 @@ func (s *Server) closeVoidRound() {
 	isRequested := slices.ContainsFunc(signers[:], func(signer ledger.ServerID) bool { return s.replica.HasEndorsement(round, signer, hash) })
 	if hash != s.supervision.closingHash && (isRequested || hasFailedAggregator || s.aggregator.IsLostByServers(round, s.decidedCandidate.Aggregators, s.hasFailed)) {
 		s.supervision.closingHash = hash
+		s.recorder.Logger.Debug("closing block is endorsed", "round", round, "requested", isRequested, "failed_aggregator", hasFailedAggregator)
 		s.identity.EndorseCandidate(candidate, s.send)
 	}
 }
 
-// selectClosingSigners returns the aggregators of round, with the successors of those that are not ready.
+// selectClosingSigners returns the aggregators of round, with the successors of those that are not available.
 func (s *Server) selectClosingSigners(round uint64) (signers [ledger.GroupCount]ledger.ServerID, hasFailedAggregator, isElected bool) {
 	for group := range uint8(ledger.GroupCount) {
-		signers[group], isElected = s.detector.GetAggregator(group, round)
-		if isElected && !s.detector.IsReady(signers[group]) {
-			hasFailedAggregator = hasFailedAggregator || s.hasFailed(signers[group])
-			signers[group], isElected = s.detector.GetNextAggregator(group)
+		aggregator, isFound := s.detector.GetAggregator(group, round)
+		if signers[group] = aggregator; isFound && !s.detector.IsAvailable(aggregator) {
+			signers[group], isFound = s.detector.GetNextAggregator(group)
+			hasFailedAggregator = hasFailedAggregator || s.hasFailed(aggregator)
 		}
-		if !isElected {
-			break
+		if !isFound {
+			return signers, false, false
 		}
 	}
-	return signers, hasFailedAggregator, isElected
+	return signers, hasFailedAggregator, true
 }
 
-// hasFailed reports whether waiting for server id is futile. A process whose kernel still acknowledges
-// heartbeats is only stalled, and gets twice the failure timeout: a late block costs distant members less than a retry.
+// hasFailed reports whether waiting for server id is futile.
 func (s *Server) hasFailed(id ledger.ServerID) bool {
 	l := s.findLink(id)
-	if l == nil || l.outbound == nil || s.detector.IsLive(id) {
-		return !s.detector.IsReady(id)
+	isLasting := l != nil && s.options.Host.Now()-l.progressTime >= maxStallDuration
+	if s.detector.IsReady(id) {
+		return isLasting && s.detector.IsEjected(id)
 	}
-	queue, hasState := l.outbound.connection.(node.SendQueue)
-	if !hasState || l.outbound.closeCause.Load() != nil || s.options.Host.Now()-l.liveTime >= liveness.FailureTimeout+liveness.HeartbeatInterval {
-		return true
-	}
-	state := queue.GetSendState()
-	return !state.IsConnected || state.SilentDuration >= liveness.FailureTimeout/2
+	return isLasting || !s.detector.IsStalled(id)
 }

@@ -34,6 +34,8 @@ type link struct {
 	dialTime time.Duration
 	// liveTime is the latest of dialTime and the last time that the peer was live.
 	liveTime time.Duration
+	// progressTime is that of the latest heartbeat in which the peer had this server's tip.
+	progressTime time.Duration
 	// alarmTime is when the peer counts as unreachable, unless it is live again by then.
 	alarmTime time.Duration
 	// failure is why the latest connection since the peer was live has ended.
@@ -145,14 +147,28 @@ func (s *Server) closeObsoleteLinks(now time.Duration) {
 	}
 }
 
-// detectExits finds the peers whose processes have ended: their kernels have closed the connections
-// of both directions, and refused a new one.
-func (s *Server) detectExits() {
+// inspectLinks tells the detector what the peers' kernels show. That of an ended process has closed the
+// connections of both directions and refused a new one, and that of a stalled process acknowledges heartbeats.
+func (s *Server) inspectLinks() {
 	for _, l := range s.links {
+		l.progressTime = max(l.progressTime, s.detector.GetProgressTime(l.id, s.tip.Height))
 		if l.failure != nil && l.outbound.closeCause.Load() != nil && !s.inbound.isConnected(l.peer.PublicKey) {
 			s.detector.RecordExit(l.peer.PublicKey)
 		}
+		s.detector.InspectSilence(l.peer.PublicKey, l.isAcknowledged)
 	}
+}
+
+// isAcknowledged reports whether the peer's kernel has acknowledged one of the last two heartbeats.
+func (l *link) isAcknowledged() bool {
+	if l.outbound == nil || l.outbound.closeCause.Load() != nil {
+		return false
+	}
+	var state node.SendState
+	if queue, hasState := l.outbound.connection.(node.SendQueue); hasState {
+		state = queue.GetSendState()
+	}
+	return state.IsConnected && state.SilentDuration < liveness.FailureTimeout/2
 }
 
 // maintainLinks dials where needed and sends every peer a heartbeat.

@@ -68,7 +68,7 @@ func (s *Server) supervise() error {
 		s.closeObsoleteLinks(now)
 		s.updateRestoration(now)
 		if s.identity != nil {
-			s.detectExits()
+			s.inspectLinks()
 			s.updateReadiness()
 			s.maintainLinks(now)
 			s.supervision.peerHeight = s.detector.GetHighestHeight()

@@ -126,6 +126,14 @@ func (d *Detector) getOtherGroupsDelay() time.Duration {
 // IsCongested reports whether the heartbeats of most peers have recently been much delayed.
 func (d *Detector) IsCongested() bool { return d.GetTypicalDelay() >= congestedDelay }
 
+// GetProgressTime returns the monotonic time of the latest heartbeat of server id, or 0 if that lacked the block at height.
+func (d *Detector) GetProgressTime(id ledger.ServerID, height uint64) time.Duration {
+	if p := d.findPeer(id); p != nil && p.latest.Status.Height >= height {
+		return p.receiveTime
+	}
+	return 0
+}
+
 // GetQueueDelay is GetTypicalDelay, but falls as soon as the latest heartbeats of most peers are timely again.
 func (d *Detector) GetQueueDelay() (delay time.Duration, isSaturated bool) {
 	now := d.source.Now()
@@ -165,6 +173,20 @@ func (d *Detector) RecordExit(key ledger.PublicKey) {
 	if p := d.peers[key]; p != nil {
 		p.liveUntil, p.hasExited = min(p.liveUntil, d.source.Now()), true
 	}
+}
+
+// InspectSilence runs once per heartbeat. It calls isAcknowledged only if the liveness of the server with key is ending.
+func (d *Detector) InspectSilence(key ledger.PublicKey, isAcknowledged func() bool) {
+	if p := d.peers[key]; p != nil {
+		remaining := p.liveUntil - d.source.Now()
+		p.isStalled = remaining < 2*HeartbeatInterval && (remaining > -HeartbeatInterval || p.isStalled) && isAcknowledged()
+	}
+}
+
+// IsStalled reports whether server id is not live, although its kernel has acknowledged heartbeats ever since.
+func (d *Detector) IsStalled(id ledger.ServerID) bool {
+	p := d.findPeer(id)
+	return p != nil && p.isStalled && !d.isLive(p)
 }
 
 // getFailureTimeout keeps a slow network from costing the quorum.

@@ -55,6 +55,8 @@ type peer struct {
 	liveUntil time.Duration
 	// hasExited is true from RecordExit until the next heartbeat.
 	hasExited bool
+	// isStalled follows from InspectSilence.
+	isStalled bool
 	bounds    clock.Bounds
 	delay     pathDelay
 }

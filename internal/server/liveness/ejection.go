@@ -21,7 +21,7 @@ const (
 	// maxUse is the share of its link and processors that the median server may need after an ejection.
 	maxUse = 0.9
 	// A link that is used to minBusyUse has queues without any fault, and one bad burst shows in a second of
-	// samples. While it carries minThroughputShare of the typical bytes per member and blocks are timely, an ejection takes two bad rounds in a row.
+	// samples. While it carries minThroughputShare of the typical bytes per member and blocks and its heartbeats are timely, an ejection takes two bad rounds in a row.
 	minBusyUse, minThroughputShare = 0.4, 0.8
 	busyTolerance, busyExcess      = 100 * time.Millisecond, 800 * time.Millisecond
 	// overloadSample is the typical mean from which all servers are slow, and none that runs can be spared.
@@ -172,7 +172,7 @@ func (m *healthMonitor) measureServers(isRoundOverdue bool) {
 			r.delayTime = now
 		}
 		allowance, excessLimit := sampleTolerance+typical*3/2, minExcess+2*typicalPeak
-		if !isRoundOverdue && m.isLinkBusyAndSufficient(id, typicalThroughput) {
+		if !isRoundOverdue && delay < congestedDelay && m.isLinkBusyAndSufficient(id, typicalThroughput) {
 			allowance, excessLimit = max(allowance, busyTolerance), excessLimit+busyExcess
 		}
 		wasUp := r.isUp
@@ -194,7 +194,8 @@ func (m *healthMonitor) measureServers(isRoundOverdue bool) {
 			if now < r.getProbationEnd() && r.noise > 2*typicalNoise+probationNoise && !isSaturated {
 				r.badTime = now
 			}
-			if r.excess >= spareFactor*excessLimit || r.excess >= excessLimit && (hasSpare || now < r.getProbationEnd()) {
+			// A server that is silent for so long takes no load from the others.
+			if r.excess >= spareFactor*excessLimit || r.excess >= excessLimit && (hasSpare || delay >= FailureTimeout || now < r.getProbationEnd()) {
 				r.excess = minExcess / 2
 				r.startProbation(now)
 				r.incarnation = incarnation

@@ -40,6 +40,10 @@ func (d *Detector) getFirstFailedRound(id ledger.ServerID) uint64 {
 		return 0
 	}
 	failureTime := d.clock.Now().Add(p.liveUntil - d.source.Now())
+	if p.isStalled {
+		// It will probably resume, so it also keeps the round whose keys only distant members have fixed.
+		failureTime = failureTime.Add(protocol.GetMaxSendLead(configuration.Parameters))
+	}
 	return configuration.RoundAt(failureTime.Add(protocol.GetKeyMargin(configuration.Parameters)+keyTransitDuration)) + 1
 }
 
