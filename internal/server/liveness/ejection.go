@@ -85,7 +85,9 @@ type healthRecord struct {
 	// downTime is the latest time at which it was not, after it had been. delayTime is the latest
 	// one at which it was delayed enough to miss a round.
 	downTime, delayTime time.Duration
-	excess              time.Duration
+	// behindCount is the number of consecutive measurements at which it lacked a block of this replica.
+	behindCount int
+	excess      time.Duration
 	// noise is the mean of the server's StolenPercent.
 	noise float64
 	// badTime is that of the latest bad measurement. Its probation has doubled level times.
@@ -180,6 +182,11 @@ func (m *healthMonitor) measureServers(isRoundOverdue bool) {
 		if !r.isUp && (wasUp || r.downTime != 0) {
 			r.downTime = now
 		}
+		if r.behindCount++; status.Height >= d.ownStatus.Height {
+			r.behindCount = 0
+		}
+		// A slow disk lets a heartbeat pass between two syncs, which extends the server's failure timeout.
+		isBlocked := time.Duration(r.behindCount)*HeartbeatInterval >= FailureTimeout+2*typical && peakDelay >= max(congestedDelay, 2*typicalPeak)
 		switch {
 		case isOverloaded && hasQuorum && peakDelay <= 2*typicalPeak+maxSample:
 			r.excess, r.badTime = 0, 0
@@ -194,8 +201,7 @@ func (m *healthMonitor) measureServers(isRoundOverdue bool) {
 			if now < r.getProbationEnd() && r.noise > 2*typicalNoise+probationNoise && !isSaturated {
 				r.badTime = now
 			}
-			// A server that is silent for so long takes no load from the others.
-			if r.excess >= spareFactor*excessLimit || r.excess >= excessLimit && (hasSpare || delay >= FailureTimeout || now < r.getProbationEnd()) {
+			if isBlocked || r.excess >= spareFactor*excessLimit || r.excess >= excessLimit && (hasSpare || now < r.getProbationEnd()) {
 				r.excess = minExcess / 2
 				r.startProbation(now)
 				r.incarnation = incarnation
