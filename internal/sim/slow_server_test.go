@@ -25,17 +25,13 @@ const (
 	settleDuration = 16 * time.Second
 	// maxExtraLatency is the most by which one slow server per group may raise the p99 of a run.
 	maxExtraLatency = time.Second
-	// voidRoundLatency is what a void round costs a far member, which has sent the next one before it knows.
-	voidRoundLatency = 2 * time.Second
-	// maxOnsetLatency bounds the cases that miss that target.
-	maxOnsetLatency = 4500 * time.Millisecond
+	// maxOnsetLatency bounds the cases that miss that target, and maxFailoverLatency those of stoppedAggregators.
+	maxOnsetLatency, maxFailoverLatency = 4500 * time.Millisecond, 2500 * time.Millisecond
 )
 
-// stoppingFaults void the round in progress if they hit an aggregator, to whose key members have encrypted.
-var stoppingFaults = []string{"disk", "outbound partition", "inbound partition", "repeated cuts"}
-
-// stoppedAggregatorCounts bounds the void rounds that those faults explain, by key of replicaSelections.
-var stoppedAggregatorCounts = map[string]int{"one aggregator": 1, "aggregators": ledger.GroupCount}
+// stoppedAggregators matches the cases in which far members lose two rounds, because they have encrypted
+// for both to the key of an aggregator that fails.
+var stoppedAggregators = regexp.MustCompile("^(disk/one aggregator|(.* partition|repeated cuts)/.*aggregator)")
 
 // slowFault makes one server slow until endTime. An alarm of kind alarm must name that server.
 type slowFault struct {
@@ -328,15 +324,15 @@ func TestSlowServers(t *testing.T) {
 			t.Run(faultName+"/"+selectionName, func(t *testing.T) {
 				t.Parallel()
 				runMeasurement(t, func(s *simulation) serviceCost { return s.measureSlowServers(fault, selectReplicas) }, func(cost serviceCost) error {
-					healthy, extraLatency := getHealthyCost(), maxExtraLatency
-					if slices.Contains(stoppingFaults, faultName) && (faultName != "disk" || selectionName != "aggregators") {
-						extraLatency += time.Duration(min(cost.voidCount, stoppedAggregatorCounts[selectionName])) * voidRoundLatency
+					healthy, maxLatency := getHealthyCost(), maxOnsetLatency
+					if stoppedAggregators.MatchString(faultName + "/" + selectionName) {
+						maxLatency = maxFailoverLatency
 					}
 					switch {
-					case slices.Max(cost.aggregatorChanges[:]) > 1 || cost.p99 > healthy.p99+maxOnsetLatency:
-						return fmt.Errorf("the cost exceeds one change of aggregator and %v: %v", maxOnsetLatency, cost)
-					case cost.p99 > healthy.p99+extraLatency:
-						return fmt.Errorf("the p99 is %v, expected at most %v", cost.p99, healthy.p99+extraLatency)
+					case slices.Max(cost.aggregatorChanges[:]) > 1 || cost.p99 > healthy.p99+maxLatency:
+						return fmt.Errorf("the cost exceeds one change of aggregator and %v: %v", maxLatency, cost)
+					case cost.p99 > healthy.p99+maxExtraLatency:
+						return fmt.Errorf("the p99 is %v, expected at most %v", cost.p99, healthy.p99+maxExtraLatency)
 					}
 					return nil
 				})
@@ -393,13 +389,10 @@ func runSlowServerTests(t *testing.T, arguments ...string) (output string, err e
 const longBursts = "^TestNoisyHosts$/_100ms$"
 
 // missedTargets are the cases of TestSlowServers that can lose whole rounds before the ejection.
-const missedTargets = "^TestSlowServers$/^(link|egress)$|^TestSlowServers$/./^other_replicas$|^TestSlowServers$/^processors$/^aggregators$"
-
-// slowDisks is the case of TestSlowServers in which the aggregators are replaced in different rounds.
-const slowDisks = "^TestSlowServers$/^disk$/^aggregators$"
+const missedTargets = "^TestSlowServers$/^(link|egress)$|^TestSlowServers$/./^other_replicas$|^TestSlowServers$/^(disk|.*_partition|repeated_cuts)$/aggregator"
 
 func TestSlowServersAndNoisyHostsMeetTheirTargets(t *testing.T) {
-	_, err := runSlowServerTests(t, "-test.run=^(TestSlowServers|TestNoisyHosts)$", "-test.skip="+missedTargets+"|"+slowDisks+"|"+longBursts)
+	_, err := runSlowServerTests(t, "-test.run=^(TestSlowServers|TestNoisyHosts)$", "-test.skip="+missedTargets+"|"+longBursts)
 	testutil.RequireSuccess(t, err)
 }
 
@@ -416,10 +409,6 @@ func expectViolations(t *testing.T, pattern, prefix string) {
 // These cases must still have the right alarms and one change of aggregator, and stay within maxOnsetLatency.
 func TestKnownIssueSlowServersCostRoundsBeforeTheirEjection(t *testing.T) {
 	expectViolations(t, missedTargets, "the p99 ")
-}
-
-func TestKnownIssueSlowServersWithSlowDisksVoidSeveralRounds(t *testing.T) {
-	expectViolations(t, slowDisks, "the (p99|cost exceeds) ")
 }
 
 func TestKnownIssueLongStallsOfAllHostsMoveMembers(t *testing.T) {
