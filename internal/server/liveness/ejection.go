@@ -33,6 +33,9 @@ const (
 	shortProbation, minProbation = 8 * time.Second, time.Minute
 	// minSaturationDuration exceeds the time in which links deliver the backlog of a failover.
 	minSaturationDuration = 4 * time.Second
+	// A probation ends if no majority has voted for it within confirmationTimeout. Unrelated
+	// timeouts at different replicas would otherwise add up to an ejection.
+	confirmationTimeout = 3 * time.Second
 	// maxProbationLevel is the number of times that a probation can double.
 	maxProbationLevel = 4
 	// probationMemory is the multiple of its probation within which another ejection of a server doubles it.
@@ -93,6 +96,8 @@ type healthRecord struct {
 	// badTime is that of the latest bad measurement. Its probation has doubled level times.
 	badTime time.Duration
 	level   int
+	// isConfirmed is true once the server has been ejected during that probation.
+	isConfirmed bool
 	// incarnation is that of the server's process before that ejection. isShort is true
 	// if it has changed since, or if the other servers are saturated.
 	incarnation uint64
@@ -118,9 +123,9 @@ func (r *healthRecord) startProbation(now time.Duration) {
 	switch end := r.getProbationEnd(); {
 	case now < end:
 	case end != 0 && now < end+probationMemory*r.getProbation():
-		r.level, r.isShort = min(r.level+1, maxProbationLevel), false
+		r.level, r.isShort, r.isConfirmed = min(r.level+1, maxProbationLevel), false, false
 	default:
-		r.level, r.isShort = 0, false
+		r.level, r.isShort, r.isConfirmed = 0, false, false
 	}
 	r.badTime = now
 }
@@ -177,6 +182,10 @@ func (m *healthMonitor) measureServers(isRoundOverdue bool) {
 		if !isRoundOverdue && delay < congestedDelay && m.isLinkBusyAndSufficient(id, typicalThroughput) {
 			allowance, excessLimit = max(allowance, busyTolerance), excessLimit+busyExcess
 		}
+		if isRoundOverdue && peakDelay >= max(maxSample, 3*typicalPeak) {
+			// The damage is evident, and each further round on a slow link takes seconds.
+			excessLimit -= minExcess / 2
+		}
 		wasUp := r.isUp
 		r.isUp = status.IsReady && status.Height+maxHeightLag >= d.ownStatus.Height
 		if !r.isUp && (wasUp || r.downTime != 0) {
@@ -198,7 +207,7 @@ func (m *healthMonitor) measureServers(isRoundOverdue bool) {
 			}
 		default:
 			r.excess = max(0, r.excess+computeSample(delay, status.Lag)-allowance)
-			if now < r.getProbationEnd() && r.noise > 2*typicalNoise+probationNoise && !isSaturated {
+			if now < r.getProbationEnd() && r.isConfirmed && r.noise > 2*typicalNoise+probationNoise && !isSaturated {
 				r.badTime = now
 			}
 			if isBlocked || r.excess >= spareFactor*excessLimit || r.excess >= excessLimit && (hasSpare || now < r.getProbationEnd()) {
@@ -206,6 +215,9 @@ func (m *healthMonitor) measureServers(isRoundOverdue bool) {
 				r.startProbation(now)
 				r.incarnation = incarnation
 			}
+		}
+		if r.isConfirmed = r.isConfirmed || d.IsEjected(id); !r.isConfirmed && now-r.badTime > confirmationTimeout {
+			r.badTime = 0
 		}
 		if now < r.getProbationEnd() {
 			r.isShort = incarnation != r.incarnation || isSaturated

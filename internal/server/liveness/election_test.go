@@ -348,6 +348,37 @@ func TestOnlyAnOutlierIsEjected(t *testing.T) {
 	}
 }
 
+func TestUnrelatedTimeoutsDoNotAddUpToAnEjection(t *testing.T) {
+	n := newTestNetwork()
+	suspect := n.getReplica(0, 0)
+	for index := range uint8(3) {
+		voter := n.getReplica(0, 1+index)
+		voter.health.getRecord(suspect.id).startProbation(n.host.Now())
+		n.runFor(2 * HeartbeatInterval)
+		testutil.RequireEqual(t, "the replica votes for an ejection", voter.detector.ownStatus.Ejected.Contains(suspect.id), true)
+		testutil.RequireEqual(t, "IsEjected", n.getObserver().IsEjected(suspect.id), false)
+		n.runFor(confirmationTimeout)
+	}
+	testutil.RequireEqual(t, "aggregator", n.getAggregator(distantRound), 0)
+}
+
+func TestStalledAggregatorAlsoKeepsTheRoundOfDistantMembers(t *testing.T) {
+	for isAcknowledged, expected := range map[bool]uint8{true: 0, false: 1} {
+		n := newTestNetwork()
+		n.runFor(time.Second - n.host.Elapsed%time.Second)
+		round, silent := n.getRound(), n.getReplica(0, 0)
+		silent.isFrozen = true
+		for range 8 {
+			for _, r := range n.replicas {
+				r.detector.InspectSilence(silent.key, func() bool { return isAcknowledged })
+			}
+			n.runFor(HeartbeatInterval)
+		}
+		testutil.RequireEqual(t, fmt.Sprintf("aggregators of the next two rounds if isAcknowledged is %t", isAcknowledged),
+			[2]uint8{n.getAggregator(round + 1), n.getAggregator(round + 2)}, [2]uint8{expected, 1})
+	}
+}
+
 func TestMinorityNeitherEjectsNorNominates(t *testing.T) {
 	n := newTestNetwork()
 	for _, r := range []*testReplica{n.getReplica(0, 3), n.getReplica(0, 4)} {
