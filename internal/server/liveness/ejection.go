@@ -158,6 +158,7 @@ func (m *healthMonitor) measureServers(isRoundOverdue bool) {
 	hasQuorum := d.ownStatus.IsReady && d.GetGroupsWithoutQuorum() == 0
 	typical, isOverloaded := m.updateTypicalSample()
 	typicalPeak, typicalThroughput := d.GetTypicalDelay(), m.getTypicalThroughput()
+	aggregator, _ := d.GetCurrentAggregator(d.identity.Self.Group)
 	serverCount := float64(len(m.listServers()))
 	if m.hasHeadroom(1) {
 		m.headroomTime = now
@@ -182,7 +183,7 @@ func (m *healthMonitor) measureServers(isRoundOverdue bool) {
 		if !isRoundOverdue && delay < congestedDelay && m.isLinkBusyAndSufficient(id, typicalThroughput) {
 			allowance, excessLimit = max(allowance, busyTolerance), excessLimit+busyExcess
 		}
-		if isRoundOverdue && peakDelay >= max(maxSample, 3*typicalPeak) {
+		if isRoundOverdue && id == aggregator && peakDelay >= max(maxSample, 2*typicalPeak) {
 			// The damage is evident, and each further round on a slow link takes seconds.
 			excessLimit -= minExcess / 2
 		}
@@ -210,7 +211,7 @@ func (m *healthMonitor) measureServers(isRoundOverdue bool) {
 			if now < r.getProbationEnd() && r.isConfirmed && r.noise > 2*typicalNoise+probationNoise && !isSaturated {
 				r.badTime = now
 			}
-			if isBlocked || r.excess >= spareFactor*excessLimit || r.excess >= excessLimit && (hasSpare || now < r.getProbationEnd()) {
+			if isBlocked || r.excess >= spareFactor*excessLimit || r.excess >= excessLimit && (hasSpare || isRoundOverdue && id == aggregator || now < r.getProbationEnd()) {
 				r.excess = minExcess / 2
 				r.startProbation(now)
 				r.incarnation = incarnation
