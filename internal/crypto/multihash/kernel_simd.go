@@ -72,7 +72,7 @@ var getTemplate = sync.OnceValue(func() *hasher {
 // sumVector computes the first digests, and returns their number.
 func sumVector[Digest ~[sha256.Size]byte](digests []Digest, appendMessage func([]byte, int) []byte) (start int) {
 	if len(digests) < minMessageCount || !archsimd.X86.AVX512() {
-		return sumPairs(digests, appendMessage)
+		return 0
 	}
 	h := hasherPool.Get().(*hasher)
 	defer hasherPool.Put(h)
@@ -101,13 +101,9 @@ func sumVector[Digest ~[sha256.Size]byte](digests []Digest, appendMessage func([
 	return start
 }
 
-func countBlocks(messageSize int) int {
-	return (messageSize + paddingSize + sha256.BlockSize - 1) / sha256.BlockSize
-}
-
 // padMessage returns the number of blocks.
 func (h *hasher) padMessage(lane int, message []byte) int {
-	blockCount := countBlocks(len(message))
+	blockCount := (len(message) + paddingSize + sha256.BlockSize - 1) / sha256.BlockSize
 	padded := h.messages[lane][:blockCount*sha256.BlockSize]
 	clear(padded[copy(padded, message):])
 	padded[len(message)] = 0x80

@@ -1,5 +1,5 @@
 // Package multihash computes SHA-256 of many short messages. With AVX-512 it hashes 16 at once,
-// which is about 1.7 times as fast as crypto/sha256. Otherwise it interleaves the SHA instructions of two.
+// which is about 1.7 times as fast as the SHA instructions, whose rounds wait for each other.
 package multihash
 
 import (
