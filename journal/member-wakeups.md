@@ -87,4 +87,5 @@ and tree 8%, count proof 8%, copies 6%, certificate 5%, DPF 5%. Looking up rotat
 | Idle polls 240 ms apart | An unexpected frame, such as new session keys, would wait that long |
 | One processor for the public process | It gains 0.3% of a core. But a send could wait for the verification of a block, whose duration follows the load, and a server chooses when that starts |
 | One processor for the private process | It gains up to 0.2%, and the writer would wait for the scan of a block |
+| The SHA instructions of two messages interleaved, without AVX-512; built in the commit "Hash two messages at once with the SHA instructions" | 160 entries took 86 to 97 µs instead of 134 on an idle core. With all 32 threads busy, both took 136 to 147 µs: the core's other thread already fills the waits |
 | A timer slack of 1 ms in the public process | It gained 0.2 to 0.4% before the timerfd, and makes the send instants follow other timers |

@@ -218,12 +218,14 @@ func (s *Session) sendSummary(report protocol.Report, block *certifiedBlock, cla
 func (s *Session) resendBlocks(header protocol.SubmissionHeader) (hasSent bool) {
 	s.worker.mutex.Lock()
 	defer s.worker.mutex.Unlock()
-	retained, fromHeight := s.worker.retained, header.ResendHeight
+	s.firstRound = cmp.Or(s.firstRound, header.Round)
+	retained, fromHeight, fromRound := s.worker.retained, header.ResendHeight, uint64(0)
 	if s.worker.identity == nil || len(retained) == 0 {
 		return false
 	}
-	if fromHeight == 0 && s.announcedHeight > 0 {
-		fromHeight = max(s.announcedHeight, header.Height) + 1
+	if fromHeight == 0 {
+		// The blocks of earlier rounds come from the member's previous worker.
+		fromHeight, fromRound = max(s.announcedHeight, header.Height)+1, s.firstRound
 	}
 	if latest := retained[len(retained)-1]; header.Stripe.Count == 0 {
 		// If the part's round has been reported, nothing else would answer it before the member's timeout.
@@ -236,7 +238,7 @@ func (s *Session) resendBlocks(header protocol.SubmissionHeader) (hasSent bool) 
 		return false
 	}
 	for _, block := range retained {
-		if block.height >= fromHeight && block.height > s.resentHeight {
+		if block.height >= fromHeight && block.round >= fromRound && block.height > s.resentHeight {
 			s.resentHeight, hasSent = block.height, true
 			s.sendSummary(s.newReport(block.height), block, classSurplus)
 		}

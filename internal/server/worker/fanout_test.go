@@ -133,6 +133,22 @@ func TestOverdueMemberGetsTheBlocksThatItMissed(t *testing.T) {
 	}
 }
 
+func TestNewSessionGetsOnlyTheBlocksOfItsOwnRounds(t *testing.T) {
+	for firstRound, expected := range map[uint64]string{1: "1200", 2: "20", 3: ""} {
+		f := newFanoutFixture()
+		other, _ := f.openSession(1)
+		for range 2 {
+			f.beginRound(other, protocol.SubmissionHeader{})
+			f.certifyRound()
+		}
+		session, connection := f.openSession(0)
+		header := protocol.SubmissionHeader{Round: firstRound, ConfigurationSequence: protocol.ProbeSequence, Stripe: delivery.Stripe{Count: 1}}
+		testutil.RequireSuccess(t, session.HandleFrame(protocol.KindLatePart, protocol.EncodeHeader(header)))
+		frames, _ := connection.takeFrames()
+		testutil.RequireEqual(t, fmt.Sprintf("frames after a first late part for round %d", firstRound), frames, expected)
+	}
+}
+
 func TestEndOfFallbackReachesMemberThatHasOnlyProbed(t *testing.T) {
 	f := newFanoutFixture()
 	prober, proberConnection := f.openSession(0)

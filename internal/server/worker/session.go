@@ -39,6 +39,8 @@ type Session struct {
 	countedRound uint64
 	// announcedHeight is the highest block that the session has been sent, and resentHeight the highest from resendBlocks.
 	announcedHeight, resentHeight uint64
+	// firstRound is that of the session's first late part.
+	firstRound uint64
 
 	// The fields below describe the latest late part. arrivalRound is header.Round
 	// limited to the rounds that were current or open at arrivalTime, which is arrivalOffset after its start.
