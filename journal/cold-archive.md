@@ -46,10 +46,10 @@ The default archive is inside `data_dir`, and backups copy it. A sibling directo
 | Writing | 59 to 61 | 102 to 109 | A profile showed half of the time in growing an object's buffer block by block |
 | Checking | 556 to 623 | 1,562 to 1,757 | One mutex covered the verification of every block. Up to eight objects are now read at once, but not across a change: the store keeps one configuration, and replays all changes to go back |
 | Refilling from the others' windows | 33 | Not repeated | |
-| Refilling from the others' archives | REFILLOLD | REFILLNEW | See below |
+| Refilling from the others' archives | 29, 23 | 29, 29 | See below |
 
 A refill asked a random replica for every 1.5 MiB, over a new connection, and each of them loaded that object and the next from its archive. We expected that to be many times slower than from a window.
-It was not, because eight replicas shared the waste. One replica now serves a whole object. REFILLCPU
+It was not, because eight replicas shared the waste. One replica now serves a whole object. In the second pair of runs, the whole ledger used 125 s of processor time instead of 181 s.
 The rate follows from one request each 25 ms and the serial write, and leaves most of a link to the rounds. A year of the world load would take nine days, so a group should share a bucket.
 
 A distant bucket, and a member's catch-up through the archive, have not been measured.

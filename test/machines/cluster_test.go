@@ -124,9 +124,12 @@ func (m *memberTest) waitUntil(description string, condition func(context.Contex
 	m.Helper()
 	ctx, cancel := context.WithTimeout(m.Context(), hangTimeout)
 	defer cancel()
+	startTime := time.Now()
 	if err := m.ListProcesses().WaitUntil(ctx, func() bool { return condition(ctx) }); err != nil {
 		m.logPendingRecords()
 		m.Fatalf("wait until %s: %v", description, err)
+	} else if duration := time.Since(startTime); duration > hangTimeout/10 {
+		m.Logf("the wait until %s took %v, from %s on", description, duration, startTime.Format(time.TimeOnly))
 	}
 }
 
