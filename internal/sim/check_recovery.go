@@ -65,6 +65,8 @@ type recoveryMeter struct {
 	// uplinks is indexed by machine and group.
 	uplinks   [][ledger.GroupCount]uplink
 	blockTime time.Duration
+	// contentSize is that of the largest stripe, which is a whole content.
+	contentSize int
 	// fullRateRounds are the latest consecutive rounds at full rate.
 	fullRateRounds []uint64
 }
@@ -90,7 +92,14 @@ func (r *recoveryMeter) recordFrame(c *socket, kind node.Kind, body []byte) {
 		return
 	}
 	r.totalBytes += len(body)
-	if kind == protocol.KindStripe || kind == protocol.KindBlockResponse {
+	if kind == protocol.KindStripe {
+		r.contentSize = max(r.contentSize, len(body))
+	}
+	switch {
+	case kind == protocol.KindStripe && c.remote.lossProbability > 0 && 2*len(body) < r.contentSize:
+		// A member on a lossy path may take six stripes of which it needs four, from any round on.
+		r.contentBytes += len(body) * 4 / 6
+	case kind == protocol.KindStripe || kind == protocol.KindBlockResponse:
 		r.contentBytes += len(body)
 	}
 	header, part, _ := protocol.DecodeHeader[protocol.SubmissionHeader](body)
@@ -156,7 +165,7 @@ func (r *recoveryMeter) checkRecovery(limits RecoveryCost) {
 	if s.result.Violation != nil {
 		return
 	}
-	extraBytes := r.repeatedBytes + max(0, r.contentBytes-r.blockCount*r.baseline.contentBytes/r.baseline.blockCount)
+	extraBytes := r.repeatedBytes + max(0, r.contentBytes-r.blockCount*len(members)*r.contentSize)
 	s.result.Recovery = RecoveryCost{
 		Delay: s.rounds.getRound(r.fullRateRounds[0]).startTime - s.faults.endTime, MaxBlockGap: r.maxBlockGap, GapBlockCount: r.gapBlockCount,
 		WorkerChanges: float64(r.workerChangeCount) / float64(ledger.GroupCount*len(members)),
