@@ -61,7 +61,7 @@ func (s *Server) applyConfiguration() {
 		s.aggregator = aggregator.New(aggregator.Options{
 			Identity: s.identity, Clock: s.clock, Random: s.options.Random, Recorder: s.recorder, Send: s.send,
 			GetAggregator: s.detector.GetAggregator, IsReady: s.detector.IsReady, IsEjected: s.detector.IsEjected, IsDrained: s.detector.IsDrained,
-			GetSchedule: s.worker.GetSchedule, GroupSecret: groupSecret,
+			GetSchedule: s.worker.GetSchedule, IsOverloaded: s.worker.IsOverloaded, GroupSecret: groupSecret,
 		})
 	}
 }

@@ -187,6 +187,9 @@ func (s *Server) maintainLinks(now time.Duration) {
 			l.close()
 			l.outbound, l.dialTime, l.liveTime = &outbound{}, now, now
 			l.outbound.connection = s.options.Host.Dial(node.Endpoint{Address: l.peer.Address, LocalKey: s.identity.Key, RemoteKey: l.peer.PublicKey, IsUrgent: true}, l.outbound)
+			if s.aggregator != nil {
+				s.aggregator.RecordDial()
+			}
 		}
 		s.send(&protocol.Message{Heartbeat: s.detector.BuildHeartbeat(l.peer.PublicKey)}, l.id)
 	}

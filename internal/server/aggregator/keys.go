@@ -29,6 +29,8 @@ type sessionKeys struct {
 	// sentKeys are the three keys of each round in the latest announcement, which left at sendTime.
 	sentKeys map[uint64][ledger.GroupCount]attempt.SessionKey
 	sendTime time.Time
+	// mayBeLost is true if a server may lack that announcement.
+	mayBeLost bool
 	// own has no round outside of firstRound to endRound, which is exclusive.
 	firstRound, endRound uint64
 	limiter              protocol.KeyChangeLimiter
@@ -43,13 +45,16 @@ func (a *Aggregator) HandleKeyAnnouncement(sender ledger.ServerID, announcement 
 	previous := a.keys.announcements[sender]
 	if previous == nil {
 		// The sender has only now started, or applied this configuration, so it may lack this replica's keys.
-		a.keys.sendTime = time.Time{}
+		a.keys.sendTime, a.keys.mayBeLost = time.Time{}, true
 	}
 	a.keys.announcements[sender] = announcement
 	if sender.Group != a.Self.Group && announcement.HasNewKeys(previous) {
 		a.announceKeys(protocol.MaxKeyCount)
 	}
 }
+
+// RecordDial states that a connection to another server has been replaced, with its queued messages.
+func (a *Aggregator) RecordDial() { a.keys.mayBeLost = true }
 
 // removeKeys gives the rounds for which isRemoved holds other keys, should they come again.
 func (k *sessionKeys) removeKeys(isRemoved func(number uint64) bool) {
@@ -72,7 +77,8 @@ func (a *Aggregator) announceKeys(checkedCount uint64) {
 	if first != k.firstRound || end != k.endRound {
 		k.removeKeys(func(number uint64) bool { return number < first || number >= end })
 	}
-	isDue := now.Sub(k.sendTime).Abs() >= keyRepeatInterval || end != k.endRound || first < k.firstRound
+	// Repetitions are over half of the traffic that does not shrink with the rate of rounds.
+	isDue := now.Sub(k.sendTime).Abs() >= keyRepeatInterval && (k.mayBeLost || a.IsOverloaded == nil || !a.IsOverloaded()) || end != k.endRound || first < k.firstRound
 	k.firstRound, k.endRound = first, end
 	isChanged := false
 	for number := max(first+1, current) - 1; !isDue && !isChanged && number < min(end, current+checkedCount); number++ {
@@ -91,7 +97,7 @@ func (a *Aggregator) announceKeys(checkedCount uint64) {
 		}
 		announcement.Keys, announcement.Digests = append(announcement.Keys, roundKeys[a.Self.Group]), append(announcement.Digests, digest)
 	}
-	k.sentKeys, k.sendTime = keys, now
+	k.sentKeys, k.sendTime, k.mayBeLost = keys, now, false
 	workers := a.Configuration.ListServers(a.Self.Group)[len(a.ListGroupReplicas(a.Self.Group)):]
 	a.Send(&protocol.Message{KeyAnnouncement: announcement}, slices.Concat(a.Configuration.ListReplicas(), workers)...)
 }

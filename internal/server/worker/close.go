@@ -25,7 +25,7 @@ func (w *Worker) closeDueRounds(now time.Time) {
 	w.mutex.Lock()
 	w.closedRound = max(w.closedRound, w.schedule.GetExpiredRound(configuration, now))
 	// The parts of an open round may all be in the queue still.
-	for number := w.schedule.FindNextRound(w.closedRound); number <= current && (len(w.submitters) >= minQueueMemberCount || w.isOverloaded()); number = w.schedule.FindNextRound(number) {
+	for number := w.schedule.FindNextRound(w.closedRound); number <= current && (len(w.submitters) >= minQueueMemberCount || w.IsOverloaded()); number = w.schedule.FindNextRound(number) {
 		w.countExpectedMembers(number, w.getRound(number))
 	}
 	for number := w.closedRound + 1; number <= current && w.isRoundDue(number, now); number++ {
@@ -120,7 +120,7 @@ func (w *Worker) isBacklogged(number uint64, now time.Time) bool {
 	startTime, expectedCount := configuration.RoundStart(number), w.countExpectedMembers(number, r)
 	if elapsed := now.Sub(startTime); elapsed < configuration.Parameters.SubmissionDeadline {
 		// canCloseEarly counts the members whose early parts have been read.
-		if expectedCount < minQueueMemberCount && !w.isOverloaded() || (expectedCount-len(r.members))*maxUnreadDivisor <= expectedCount {
+		if expectedCount < minQueueMemberCount && !w.IsOverloaded() || (expectedCount-len(r.members))*maxUnreadDivisor <= expectedCount {
 			return false
 		}
 	} else if (max(expectedCount, len(r.members))-r.arrivedCount)*maxStragglerDivisor <= expectedCount || r.hasQuorum && elapsed >= configuration.Parameters.SubmissionDeadline+w.getMaxCloseDelay(r) {

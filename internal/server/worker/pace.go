@@ -91,8 +91,8 @@ func (p *pace) isOverloadLasting() bool {
 // then probably in progress. Otherwise it is probably lost.
 func (w *Worker) hasQueues() bool { return w.pace.hasBacklog || w.pace.queueDelay > 0 }
 
-// isOverloaded also holds between the rounds of an overload, when the queues are empty.
-func (w *Worker) isOverloaded() bool { return w.isPaced() || w.hasQueues() }
+// IsOverloaded also holds between the rounds of an overload, when the queues are empty.
+func (w *Worker) IsOverloaded() bool { return w.isPaced() || w.hasQueues() }
 
 // getLongestPipeline returns the age of the oldest list whose round may still get a block, or 0. With
 // needsVerdict it considers only audited rounds.

@@ -32,7 +32,7 @@ func (w *Worker) getMaxSilence(r *round) time.Duration {
 	if w.isLinkFull() {
 		silence = max(silence, parameters.RoundDuration*5/4) // a member repairs lost datagrams once a round
 	}
-	if !r.hasQuorum && w.isOverloaded() {
+	if !r.hasQuorum && w.IsOverloaded() {
 		silence = max(silence, maxOverloadSilence)
 	}
 	return silence
