@@ -111,6 +111,7 @@ func (s *Server) buildBlockRequest(now time.Duration) *protocol.BlockRequest {
 }
 
 func (s *Server) updateReadiness() {
+	s.detector.SetLinkOverload(s.worker.IsLinkOverloaded())
 	s.detector.SetOverload(s.worker.HasBacklog(), s.isSaturated())
 	_, isQuorumLost := s.detector.FindGroupWithoutQuorum()
 	if !isQuorumLost {

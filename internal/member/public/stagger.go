@@ -27,13 +27,12 @@ func computeSendOffsets(parameters ledger.Parameters, distance uint64, path path
 		maxLead := protocol.GetMaxSendLead(parameters)
 		lateSpread := min(interval/3, maxLead)
 		lateLead := min(path.lead+lateSpread*position/positionCount, maxLead)
-		if interval/3 > maxLead {
+		if interval/3 > maxLead && path.lead >= minLongPathDelay {
 			// They may exceed the link even so. Distant members go first, because a loss costs them the round.
-			if lateLead = maxLead / 2 * position / positionCount; path.lead >= minLongPathDelay {
-				lateLead += maxLead / 2
-			}
+			lateLead = maxLead - maxLead/3*position/positionCount
 		}
-		return sendOffsets{earlyLead: max(lateLead+duration/25, path.lead+lateSpread+(interval-lateSpread-duration/10)*position/positionCount), lateLead: lateLead}
+		// The early parts start once the previous late parts have drained.
+		return sendOffsets{earlyLead: max(lateLead+duration/25, path.lead+lateSpread+(interval*2/3-duration/10)*position/positionCount), lateLead: lateLead}
 	}
 	lateSpread := min(max(latePartsDuration, 0), interval/5, duration/3) * 9 / 8
 	if path.isLong {

@@ -11,7 +11,7 @@ import (
 )
 
 func TestLinkRequestCoversTheLoad(t *testing.T) {
-	for load, expected := range map[float64]admission.Request{1.1: {Gap: 2, LeadRounds: 3}, 2.1: {Gap: 2, LeadRounds: 4}, 3.2: {Gap: 6, LeadRounds: 6}, 1e9: {Gap: ledger.MaxGap, LeadRounds: ledger.MaxNamedDistance}} {
+	for load, expected := range map[float64]admission.Request{1.1: {Gap: 2, LeadRounds: 4}, 2.1: {Gap: 2, LeadRounds: 4}, 3.2: {Gap: 6, LeadRounds: 7}, 1e9: {Gap: ledger.MaxGap, LeadRounds: ledger.MaxNamedDistance}} {
 		testutil.RequireEqual(t, fmt.Sprint("request at load ", load), admission.ComputeLinkRequest(time.Second, 100*time.Millisecond, load), expected)
 	}
 	for load, expected := range map[float64]uint8{1.1: 2, 3.2: 2, 1e9: admission.MaxFallbackShift} {

@@ -150,6 +150,13 @@ func (d *Detector) SetOverload(hasBacklog, isSaturated bool) {
 	d.hasBacklog, d.isSaturated = hasBacklog || d.isLinkLossy(), isSaturated
 }
 
+// SetLinkOverload takes whether the server's link is full. The uploads that are in progress can then keep a heartbeat back for twice as long.
+func (d *Detector) SetLinkOverload(isOverloaded bool) {
+	if d.linkTimeout = 0; isOverloaded {
+		d.linkTimeout = 2 * backlogTimeout
+	}
+}
+
 // isLinkLossy reports whether the heartbeats of most peers are late, and some still arrive. That
 // precedes the overdue parts of a full link by up to a round, and a partition delivers none.
 func (d *Detector) isLinkLossy() bool {
@@ -165,7 +172,7 @@ func (d *Detector) isLinkLossy() bool {
 // isLive extends the timeout of p while members' parts fill the link, which then drops heartbeats too.
 func (d *Detector) isLive(p *peer) bool {
 	now := d.source.Now()
-	return now < p.liveUntil || d.hasBacklog && p.liveUntil > 0 && !p.hasExited && now < p.liveUntil+backlogTimeout
+	return now < p.liveUntil || d.hasBacklog && p.liveUntil > 0 && !p.hasExited && now < p.liveUntil+max(backlogTimeout, d.linkTimeout)
 }
 
 // RecordExit ends the liveness of the server that has key as its key, without waiting for the timeout.

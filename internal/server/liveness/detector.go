@@ -41,6 +41,8 @@ type Detector struct {
 	stepTime time.Duration
 	// hasBacklog and isSaturated are the arguments of SetOverload.
 	hasBacklog, isSaturated bool
+	// linkTimeout follows from SetLinkOverload.
+	linkTimeout time.Duration
 	// peers is keyed by public key, which outlasts a change of configuration.
 	peers map[ledger.PublicKey]*peer
 }

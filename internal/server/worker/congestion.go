@@ -35,6 +35,12 @@ type congestion struct {
 
 func (w *Worker) isLinkFull() bool { return w.congestion.load > 1 }
 
+// IsLinkOverloaded reports whether the link is full and the ledger slows down. A single worker with a
+// slow link must keep up as well as it can until its group ejects it.
+func (w *Worker) IsLinkOverloaded() bool {
+	return w.isLinkFull() && (w.schedule.IsPaced() || w.congestion.onsetRound > w.pace.blockRound)
+}
+
 // isOnset reports whether a round's uploads have exceeded the link, and no header has reacted yet.
 func (w *Worker) isOnset() bool {
 	return w.congestion.onsetRound > w.pace.blockRound && !w.schedule.IsPaced()
@@ -51,7 +57,7 @@ func (w *Worker) updateCongestion(now time.Time) {
 	previousLoad := c.load
 	w.fanout.stripes.useMeter(func(m *throughputMeter) {
 		m.neededRate = capacity.GetNeed(w.identity.Configuration, float64(c.memberCount)).LinkRate
-		c.load, m.isYielding = m.getLoad(), isOrdering
+		c.load, m.isYielding = m.getLoad(), isOrdering && w.IsLinkOverloaded()
 	})
 	if c.load != previousLoad {
 		w.options.Recorder.Logger.Debug("link is measured", "load_percent", int(100*c.load))

@@ -200,7 +200,7 @@ func (w *Worker) setFallback(now time.Time) {
 		w.pace.fallbackShift = admission.OnsetShift
 	case now.Before(w.pace.overloadEndTime):
 		w.pace.fallbackShift = admission.MaxFallbackShift
-	case w.isLinkFull() && w.pausedGroups == 0:
+	case w.IsLinkOverloaded() && w.pausedGroups == 0:
 		w.pace.fallbackShift = admission.GetLinkFallbackShift(w.congestion.load)
 	case w.pace.collectDelay > getMaxCollectDelay(parameters) && w.pace.collectedRound > w.pace.blockRound:
 		// The rounds are lost, and the next ones would be too. Only a timely one shows that the overload has ended.

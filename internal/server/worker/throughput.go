@@ -51,6 +51,8 @@ type transfer struct {
 	isFree bool
 	// hasYielded is true if a stripe has left at yieldFactor. A link that keeps up then shows nothing.
 	hasYielded bool
+	// isOverlapping is true if the link still carried the previous content at startTime.
+	isOverlapping bool
 }
 
 // throughputMeter measures the rate of a link that carries less than its declared one. Its inputs are
@@ -117,7 +119,9 @@ func (m *throughputMeter) addStripe(stripe pendingStripe, queue node.SendQueue, 
 		if len(m.transfers) == 0 {
 			m.pollTime = now
 		}
-		m.round, m.transfers = stripe.round, appendBounded(m.transfers, transfer{round: stripe.round, startTime: now, sampleInterval: 1 + pendingCount/maxSampleCount})
+		m.round, m.transfers = stripe.round, appendBounded(m.transfers, transfer{
+			round: stripe.round, startTime: now, sampleInterval: 1 + pendingCount/maxSampleCount, isOverlapping: len(m.transfers) > 0,
+		})
 	}
 	t := &m.transfers[len(m.transfers)-1]
 	if state.PacingRate > 0 && len(t.samples) == 0 {
@@ -173,8 +177,8 @@ func (m *throughputMeter) pollAcknowledgments(isSending, isStalled bool, now tim
 func (m *throughputMeter) completeTransfer(t transfer, rate float64) {
 	sendRate := float64(t.sentSize) / (t.endTime - t.startTime).Seconds()
 	switch isThrottled := m.getLoad() > 1 && !t.isFree && sendRate < m.neededRate/recoveryFactor; {
-	case t.hasYielded && (rate == 0 || rate > yieldFactor*yieldFactor*m.rate):
-		m.age = 0
+	case t.hasYielded && rate == 0, (t.hasYielded || t.isOverlapping) && m.getLoad() > 1 && rate > m.rate/2 && rate < m.rate:
+		m.age = 0 // The worker itself has slowed the transfer.
 	case rate == 0 && isThrottled:
 		m.addResult(sendRate) // The link has kept up, but not with the rate of every round.
 	default:
