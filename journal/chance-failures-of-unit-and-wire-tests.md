@@ -15,7 +15,7 @@ randomness, and we then provoked failures.
 | Printing how near each run came to each limit, in a scratch build | The resend. It also cleared the suspects under "Margins" |
 | Plain repetition, with the history kept | Both failures of `test/faults` |
 
-Stalls are not hypothetical. In one run on cores of its own, no worker of any group answered for a second, although no fault was active.
+Stalls are not hypothetical. In one run on cores of its own, workers of all three groups gave no answer for a second, although no fault was active.
 
 ## The fault test
 
@@ -26,7 +26,7 @@ member is writable, and for at most two rounds beyond a window. In its model, wi
 No later run had three shortfalls.
 
 **"Repeated an early part without a cause".** We logged why a member leaves a worker between its two parts. In about 40% of the cases the worker had answered everything, but two groups had
-ejected it. The rule was older than ejections, and passed only because a void round was usually among the previous eight. One of seven runs then failed in exactly this way, with an ejection 0.6 s before the
+ejected it. The rule was older than ejections, and passed only because a void round was usually among the previous eight. One of six runs then failed in exactly this way, with an ejection 0.6 s before the
 late part. The log showed a second cause that the proxies missed: a member that has to use a suspect worker leaves it when another one's welcome arrives.
 
 | Option | Verdict |
@@ -40,8 +40,9 @@ Two steps were wrong by reading only. A disk snapshot did not wait for the priva
 
 ## The wire test
 
-- **A 503 failed a trial.** A search or a sealed batch waits about 4 s for a confirmed tip. Under stops it waited up to 2.7 s. The clients now repeat only that documented refusal, and a trial
-  also waits for an accepted batch at each active member. The cost: the test no longer notices [a slow start](bugs/wire-test-start.md).
+- **A 503 failed a trial.** A search or a sealed batch waits about 4 s for a confirmed tip. Under stops it waited up to 2.7 s. We first repeated every such refusal. An earlier review had removed
+  that very excuse, and the only 503 that we ever saw was [a fault of the product](bugs/wire-test-start.md). Refusals are now tolerated in one trial of a cluster, and each fault recurs in two. A trial also waits for an accepted batch at each
+  active member. This is still looser than before: a defect that shows in one trial only is logged, and passes.
 - **A resend could exceed the frames of a write.** A restarted member gets four blocks in one write once or twice in a run, which is exactly the limit of eight frames. A whole fifth block was accepted, but not its stripe alone or a frame of session keys.
   Any two frames may now join a resend. We never saw this fail, and estimate 1 run in 200. Parsing the TLS records would need no such limit, but stripes are not in records, and the capture keeps no payload.
 - **An extra part on datagrams is detected again.** A repair of a small frame has all its shards, and the block ID is encrypted, so no capture can tell the two apart. The overlay logs each repair, and a member may have one

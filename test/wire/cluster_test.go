@@ -23,7 +23,6 @@ import (
 	"meridian.example/meridian/internal/tools/devnet"
 	"meridian.example/meridian/internal/tools/leakcheck"
 	"meridian.example/meridian/ledger"
-	"meridian.example/meridian/test/internal/catchuptest"
 )
 
 const (
@@ -53,6 +52,8 @@ type testbed struct {
 	trialCount int
 	subjects   []*subject // of the latest trial
 	results    []result
+	// hadRefusal is true once a member has answered 503 for being behind.
+	hadRefusal bool
 }
 
 // result is a pair and the evidence that its active member did write.
@@ -88,7 +89,6 @@ func openTestbed(t *testing.T, executable string, memberCount int, parameters le
 		t.Cleanup(func() { testutil.CheckNoCrash(t, member.LogFile) })
 	}
 	t.Cleanup(func() { testutil.RequireSuccess(t, cluster.Close()) })
-	catchuptest.WrapMembers(cluster.Members)
 	b := &testbed{Cluster: cluster, t: t, executable: executable, sizes: newSizeChecker(cluster.Genesis), groups: map[netip.AddrPort]uint8{}}
 	var ports []uint16
 	for _, server := range cluster.Servers {
@@ -219,6 +219,7 @@ func (b *testbed) runTrial(workloads []workload, f fault, roundCount int) {
 	if err := errors.Join(eventErr, clients.Wait()); err != nil {
 		b.t.Errorf("trial %d with fault %q: %v", b.trialCount, f.name, err)
 	}
+	b.checkRefusals(f)
 	b.collectResults(subjects, f, schedule)
 	b.trialCount++
 }

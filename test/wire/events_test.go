@@ -47,6 +47,24 @@ func (b *testbed) waitForClientEvents() (err error) {
 	}))
 }
 
+// checkRefusals lets members be behind for longer than a request waits in one trial only. One stall
+// of the machine can cause that, whereas a fault of the product recurs with its scenario.
+func (b *testbed) checkRefusals(f fault) {
+	var refusals error
+	for _, s := range b.subjects {
+		if err := s.behindError.Load(); err != nil {
+			refusals = errors.Join(refusals, fmt.Errorf("%s in workload %q: %w", s.Name, s.name, *err))
+		}
+	}
+	if refusals == nil {
+		return
+	}
+	if b.t.Logf("trial %d with fault %q: %v", b.trialCount, f.name, refusals); b.hadRefusal {
+		b.t.Error("members were behind in more than one trial")
+	}
+	b.hadRefusal = true
+}
+
 // crashSubject runs the crashes of s. If s needs a catch-up, it returns after the last one.
 func (b *testbed) crashSubject(s *subject, schedule leakcheck.Schedule, firstRound float64) error {
 	if !s.needsCatchUp {
@@ -74,11 +92,11 @@ func (b *testbed) waitForGap() (gapHeight uint64, err error) {
 	defer cancel()
 	currentRound, gapSize := b.Genesis.Configuration.RoundAt(time.Now()), 0
 	observer := b.subjects[slices.IndexFunc(b.subjects, func(s *subject) bool { return s.isActive && s.outageRounds == 0 && !s.isOneCore })]
-	status, err := observer.Client.GetStatus(ctx)
+	health, err := observer.Client.GetHealth(ctx)
 	if err != nil {
 		return 0, err
 	}
-	for block, err := range observer.Client.StreamBlocks(ctx, status.Height+1) {
+	for block, err := range observer.Client.StreamBlocks(ctx, health.Height+1) {
 		switch {
 		case err != nil:
 			return 0, fmt.Errorf("wait for a gap of %d bytes after %d: %w", minSplitSize, gapSize, err)

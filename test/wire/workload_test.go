@@ -9,6 +9,7 @@ import (
 	mathrand "math/rand/v2"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,6 +20,7 @@ import (
 	"meridian.example/meridian/internal/tools/devnet"
 	"meridian.example/meridian/internal/tools/leakcheck"
 	"meridian.example/meridian/ledger"
+	"meridian.example/meridian/test/internal/catchuptest"
 )
 
 // workload is what a pair of members does in a trial. Both members get the same
@@ -65,6 +67,7 @@ type subject struct {
 	ids []ledger.Hash
 
 	batchCount, refusalCount, searchCount atomic.Int64
+	behindError                           atomic.Pointer[error]
 }
 
 func (s *subject) postBatch(ctx context.Context) error {
@@ -109,10 +112,14 @@ func (s *subject) countAttempts(ctx context.Context) (attemptCount, collisionCou
 	return attemptCount, collisionCount, err
 }
 
-// isUnexpected excuses the errors of a node that is down, and a request that waits for its node to catch up when ctx ends.
+// isUnexpected excuses the errors of a node that is down, or that has yet to open its outbox after a crash.
+// It leaves a refusal for being behind to checkRefusals.
 func (s *subject) isUnexpected(ctx context.Context, err error) bool {
 	code := client.GetStatusCode(err)
-	if code == http.StatusServiceUnavailable && ctx.Err() != nil {
+	if catchuptest.IsRefusal(err) {
+		if s.outageRounds == 0 || !strings.Contains(err.Error(), "the node is starting") {
+			s.behindError.Store(&err)
+		}
 		return false
 	}
 	return err != nil && (code != 0 || ctx.Err() == nil && s.outageRounds == 0)
