@@ -146,6 +146,7 @@ and later pages can replace it. [docs/](../docs) describes the product. All revi
 - [Dishonest servers](dishonest-servers.md)
 - [Dishonest members](dishonest-members.md)
 - [Duration of `make test`](test-duration.md)
+- [Chance failures of the unit, wire and fault tests](chance-failures-of-unit-and-wire-tests.md)
 
 ## Reviews
 

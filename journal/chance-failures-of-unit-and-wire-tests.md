@@ -85,7 +85,13 @@ The false alarm rates assume that activity has no effect on the packets. On a ho
 
 ## Runs
 
-RUNS
+The runs had three or four cores of their own, on a machine at a load average of 100 to 230. Some had stops of 0.3 to 2 s, about every 10 or 30 s.
+
+| Test | Before: failures of runs | After | Of those, with stops |
+| --- | --- | --- | --- |
+| `TestPromisesHoldUnderFaults` | 1 of 6 | 0 of 7 | 3 |
+| `TestOnlyTheTimeOfOutagesIsHeld` | 1 of 3 | 0 of 12 | 3 |
+| `TestWire` | 0 of 1, and 1 of 4 in earlier CI runs | 0 of 6 | 3 |
 
 These counts bound the failure rate only to about 1 in 5. The evidence for a lower one is the margins and the reading.
 
