@@ -14,6 +14,8 @@ const (
 	// maxTotalHeaderSize bounds the incomplete headers and TLS handshakes of all connections.
 	// A parsed header can take 30 times its size.
 	maxTotalHeaderSize = 1 << 20
+	// maxEvictedHeaderSize bounds the headers of evicted connections whose goroutines have yet to run and drop them.
+	maxEvictedHeaderSize = maxTotalHeaderSize / 8
 	// socketBufferSize bounds the kernel's memory for a client that stalls.
 	socketBufferSize = 64 << 10
 )
@@ -40,12 +42,17 @@ type boundedListener struct {
 	mutex           sync.Mutex
 	openCount       int
 	totalHeaderSize int
+	// evictedHeaderSize is the sum of all evictedSize. evictionChanged signals its changes.
+	evictedHeaderSize int
+	evictionChanged   sync.Cond
 	// evictable holds the connections without an admitted request, least recently used first.
 	evictable list.List
 }
 
 func newBoundedListener(listener net.Listener, maxCount int) *boundedListener {
-	return &boundedListener{Listener: listener, maxCount: maxCount}
+	l := &boundedListener{Listener: listener, maxCount: maxCount}
+	l.evictionChanged.L = &l.mutex
+	return l
 }
 
 // Accept implements net.Listener.
@@ -94,8 +101,10 @@ type connection struct {
 	// element is nil while a request is admitted, and once the connection is closed.
 	element *list.Element
 	// headerSize is the number of bytes read since the last handler returned.
-	headerSize           int
-	isHandling, isClosed bool
+	headerSize int
+	// evictedSize is the last headerSize of a connection that was closed while isParsing, until its goroutine notices.
+	evictedSize                     int
+	isHandling, isParsing, isClosed bool
 }
 
 type connectionKey struct{}
@@ -113,22 +122,46 @@ func findConnection(ctx context.Context) *connection {
 	return c
 }
 
-// Read implements net.Conn.
+// Read implements net.Conn. It hands over no part of a header while evicted connections hold too much
+// memory, since the scheduler may run every other reader before them.
 func (c *connection) Read(buffer []byte) (int, error) {
+	l := c.listener
 	count, err := c.Conn.Read(buffer)
-	c.listener.mutex.Lock()
-	if !c.isHandling && !c.isClosed {
+	l.mutex.Lock()
+	isHeader := count > 0 && !c.isHandling
+	if isHeader && !c.isClosed {
+		c.isParsing = true
 		c.setHeaderSize(c.headerSize + count)
 	}
-	c.listener.mutex.Unlock()
-	c.listener.enforceLimits()
+	l.mutex.Unlock()
+	l.enforceLimits()
+
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for isHeader && !c.isClosed && l.evictedHeaderSize > maxEvictedHeaderSize {
+		l.evictionChanged.Wait()
+	}
+	c.setEvictedSize(0)
+	if isHeader && c.isClosed {
+		return 0, net.ErrClosed
+	}
 	return count, err
+}
+
+// Write implements net.Conn. net/http has dropped a header that it refuses, and sleeps before it closes.
+func (c *connection) Write(data []byte) (int, error) {
+	c.listener.mutex.Lock()
+	c.isParsing = false
+	c.setEvictedSize(0)
+	c.listener.mutex.Unlock()
+	return c.Conn.Write(data)
 }
 
 // Close implements net.Conn.
 func (c *connection) Close() error {
 	c.listener.mutex.Lock()
 	c.removeFromListener()
+	c.setEvictedSize(0)
 	c.listener.mutex.Unlock()
 	return c.Conn.Close()
 }
@@ -138,6 +171,7 @@ func (c *connection) setHandling(isHandling bool) {
 	defer c.listener.mutex.Unlock()
 	c.isHandling = isHandling
 	c.setHeaderSize(0)
+	c.setEvictedSize(0)
 	if c.element != nil {
 		c.listener.evictable.MoveToBack(c.element)
 	}
@@ -162,6 +196,14 @@ func (c *connection) setHeaderSize(size int) {
 	c.headerSize = size
 }
 
+func (c *connection) setEvictedSize(size int) {
+	if size != c.evictedSize {
+		c.listener.evictedHeaderSize += size - c.evictedSize
+		c.evictedSize = size
+		c.listener.evictionChanged.Broadcast()
+	}
+}
+
 func (c *connection) removeElement() {
 	if c.element != nil {
 		c.listener.evictable.Remove(c.element)
@@ -173,6 +215,9 @@ func (c *connection) removeFromListener() {
 	if !c.isClosed {
 		c.isClosed = true
 		c.listener.openCount--
+		if c.isParsing {
+			c.setEvictedSize(c.headerSize)
+		}
 		c.setHeaderSize(0)
 		c.removeElement()
 	}

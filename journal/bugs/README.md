@@ -23,6 +23,7 @@ Each page has the finder, the symptom, the cause, the fix, the test and the cost
 - [A change could bring back an erased group key](returning-group-key.md)
 - [A change could put an erased group or operator key in force](erased-unused-key.md)
 - [A change could put an erased server key in force](erased-unused-server-key.md)
+- [Evicted connections kept their headers, and so exceeded the memory limit](evicted-headers.md)
 - [A checkpoint hid a discarded branch](checkpoint-after-a-fork.md)
 - [A checkpoint hid a pending rotation from a restored key file](checkpoint-hides-rotation.md)
 - [A checkpoint hid the loss of an outbox](checkpoint-hides-lost-outbox.md)
