@@ -18,6 +18,7 @@ import (
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/internal/tools/devnet"
+	"meridian.example/meridian/test/internal/catchuptest"
 )
 
 const newLeaderMessage, sessionEndMessage = "the member has a new leader", "the session with another machine has ended"
@@ -102,7 +103,6 @@ var privateHalfFaults = []leaderFault{
 				health, err := m.Machines[index].Client.GetHealth(ctx)
 				return err == nil && slices.ContainsFunc(health.Alarms, func(a client.Alarm) bool { return strings.Contains(a.Message, "has left the others") })
 			})
-			m.requireSuccess(os.RemoveAll(path + ".moved"))
 			m.replaceDisk(index, "")
 		}
 	}},
@@ -232,7 +232,10 @@ func TestSurvivorOfTwoMachinesRefusesAndSaysHowToGoOn(t *testing.T) {
 		_, body := m.getReadiness(ctx, 0)
 		return survivor.GetRole(ctx) == client.RoleLeader && (!mayHaveLed || strings.Contains(body, "cannot acknowledge"))
 	})
-	_, err := survivor.Client.Submit(t.Context(), submission)
+	catchuptest.WrapClient(survivor.Client) // A node that is behind gives that cause first.
+	ctx, cancel := context.WithTimeout(t.Context(), hangTimeout)
+	defer cancel()
+	_, err := survivor.Client.Submit(ctx, submission)
 	testutil.RequireEqual(t, "status of a submission", client.GetStatusCode(err), http.StatusServiceUnavailable)
 	testutil.RequireErrorContains(t, err, "remove that setting on the last one")
 	code, _ := m.getReadiness(t.Context(), 0)
