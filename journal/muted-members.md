@@ -29,11 +29,14 @@ A marked share may still carry attempts. The public half's copy of the lease rul
 
 - I took the margin of a key change, 77 ms, for the time that a writer needs. When the first block after a pause arrived within it, all members were marked, and a bound of 5 rounds without service became 6.
 - The first lease rule was stateless, and read the attended rounds of the view. With 250 ms rounds those end before the retained headers, so every member seemed absent and every table was muted. Only one simulator scenario showed it.
+- I believed that the two copies of the lease rule agreed. A temporary probe in the simulator compared each mark with the writer's own decision. In 120 seeds, 5 unmarked shares had a writer that refused.
+  Four came from blocks before a late barrier, which give the writer no lease. After that fix, 300 seeds had 12,161 unmarked shares with a willing writer, and one whose writer still had an older view. Of 7,376 marks, 92 were needless.
+  A stall of six rounds then showed one more difference: skipped blocks are an absence. One lease rule in the public half, which the writer only reads, would be the better design.
 
 ## What remains
 
-Withholding a share whose header may be delayed is no longer needed for anonymity. It stays, because it is what raises the member's alarm, and because removing it changes how distant members recover from an overload.
-I have not measured that.
+Withholding a share whose header may be delayed is no longer needed for anonymity. Commit 1f859812 removes its 100 lines, and raises the member's alarm from the marks.
+That alarm comes an attempt window later, and two scenarios with two dishonest groups then ended without it. I reverted the commit rather than tune it.
 
 The mark cannot cover a wait that depends on the outbox, such as the scan for a repeated key, or a private process that the host does not schedule. An attacker that times a header to 15 ms before the take
 may still beat a busy writer. Two groups can still choose the participants down to a majority, and dishonest members count.
