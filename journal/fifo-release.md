@@ -112,6 +112,16 @@ member posts 5.9 entries a second at this roster, above the declared rate, so it
 A fourth run, on three cores, reached its timeout of 250 s without a report, and left no data. The last one above took 217 s. So **the target of 65 s holds only if no further
 round is lost**, and keeping new entries fast costs the middle of the outage a quarter more time.
 
+Six later runs show where the spread comes from. The first entries are saved 3 s after the thaw, and 60 held rounds take 60 / (s - 1) = 57 more. Each further round that a member loses adds s / (s - 1), about 2 s.
+
+| Cores | First entry | Last entry of the pause | Lost rounds beyond 60, void or skipped | Changes of worker |
+| --- | --- | --- | --- | --- |
+| Four | 3.2, 3.0, 2.6 s | 62.9, 63.8, 60.9 s | 1, 1, 0 | 731 in the first |
+| Three | 6.9, 8.4, 3.9 s | 80, 105, 89 s | 6, 21, 6 | 1,536 to 2,243 |
+
+The first run predates [muted tables](muted-members.md). With a pause of 20 s, one run with them took 22.8 s and one without 25.6. Three cores are saturated in each round's bursts, so members also miss rounds singly.
+The rule therefore holds no more than its margin demands. The run that timed out did not recur. A saturated run takes over 200 s with its start and its busiest member, so it was probably only slow.
+
 The busiest member has 4.3 entries a second and 8 writes, so its own arrivals decide its last seconds. The costs: an outage of over 36 minutes drains slower than
 before, and on a large roster the rest of a new list waits for about as long as the drain has lasted.
 
