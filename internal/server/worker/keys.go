@@ -2,6 +2,7 @@ package worker
 
 import (
 	"slices"
+	"time"
 
 	"meridian.example/meridian/internal/crypto/attempt"
 	"meridian.example/meridian/internal/node"
@@ -53,8 +54,8 @@ func (w *Worker) sendChangedKeys(checkedCount uint64) {
 	}
 	sequence, current, isNew := w.identity.Configuration.Sequence, w.identity.Configuration.RoundAt(w.options.Clock.Now()), false
 	for number := max(current, w.closedRound+1); !isNew && number < current+checkedCount; number++ {
-		key := w.findMemberKey(number)
-		isNew = key.Hint != protocol.KeysHint{} && key != w.keys.sent.Find(sequence, number)
+		key, sent := w.findMemberKey(number), w.keys.sent.Find(sequence, number)
+		isNew = key.Hint != protocol.KeysHint{} && key != sent && (sent.Hint == protocol.KeysHint{} || w.isReplacementDue(number))
 	}
 	if !isNew || !w.keys.limiter.AllowChange(current) {
 		return
@@ -69,6 +70,17 @@ func (w *Worker) sendChangedKeys(checkedCount uint64) {
 	for _, session := range w.sessions {
 		session.sendKeys()
 	}
+}
+
+// keyDeliveryDuration covers a tick, the link's queue and the path to a distant member.
+const keyDeliveryDuration = 400 * time.Millisecond
+
+// isReplacementDue reports whether other keys for round number must leave now. Until then, one frame can
+// take the planned changes of all groups. A frame for each would queue behind the block, and count as a slow link.
+func (w *Worker) isReplacementDue(number uint64) bool {
+	configuration := w.identity.Configuration
+	lead := protocol.GetMaxSendLead(configuration.Parameters) + protocol.GetKeyMargin(configuration.Parameters) + keyDeliveryDuration
+	return configuration.RoundAt(w.options.Clock.Now().Add(lead)) >= number
 }
 
 // sendKeys follows the first welcome. The caller holds the worker's mutex.
