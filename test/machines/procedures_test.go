@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"flag"
 	"fmt"
+	"regexp"
 	"slices"
 	"testing"
 	"time"
@@ -19,6 +20,11 @@ import (
 )
 
 var documentSize = flag.Int("document-size", 60_000, "bytes of the document that is posted to a follower")
+
+// maxTrialCount bounds the trials that a stall may excuse.
+const maxTrialCount = 3
+
+var serverStallPattern = regexp.MustCompile(`"kind":"(no_blocks|paused|excluded)"`)
 
 func (m *memberTest) waitForRecord(status client.EntryStatus) (record client.Record) {
 	m.Helper()
@@ -88,28 +94,35 @@ func TestUnrelatedNodeBesideTwoMachinesStandsDown(t *testing.T) {
 	m.editSettings(2, func(s *config.MemberSettings) { s.Machines = nil })
 	unrelated := m.Machines[2]
 	m.startAllExcept(unrelated)
-	// Only a leader that a saturated host has stalled may be replaced. The trial is then repeated.
-	const maxTrialCount = 3
-	var leaderIndex, finalIndex int
-	for trialIndex, hasStalled := 0, true; hasStalled; trialIndex++ {
-		m.requireSuccess(unrelated.KillWithChildren())
-		stallCount := m.countLogLines(2, string(machines.CauseSilence))
-		leaderIndex = m.waitForRoles(2)
+	saveRecord := func(machineIndex int) {
+		submission := client.Submission{Recipients: []string{m.Members[1].Name}, Payload: []byte("record"), IdempotencyKey: rand.Text()}
+		m.waitForRecord(callUntilAnswered(m, "a machine accepts a record", func(ctx context.Context) (client.EntryStatus, error) {
+			return m.Machines[machineIndex].Client.Submit(ctx, submission)
+		}))
+	}
+	// A stall of the leader or of the servers can change the servers' choice. Member 1 reports the latter.
+	countStalls := func() int {
+		return m.countLogLines(2, string(machines.CauseSilence)) + len(serverStallPattern.FindAllString(testutil.ReadFile(t, m.Members[1].LogFile), -1))
+	}
+	for trialCount := 1; ; trialCount++ {
+		saveRecord(0) // While the ledger starts, the servers can change their choice too.
+		stallCount := countStalls()
+		leaderIndex := m.waitForRoles(2)
 		m.requireSuccess(unrelated.Start())
 		m.waitUntil("the unrelated node has its alarm", func(ctx context.Context) bool {
 			health, err := unrelated.Client.GetHealth(ctx)
 			return err == nil && slices.ContainsFunc(health.Alarms, func(alarm client.Alarm) bool { return alarm.Kind == "duplicate_key" })
 		})
 		for index := range 4 {
-			submission := client.Submission{Recipients: []string{m.Members[1].Name}, Payload: fmt.Append(nil, "record ", index), IdempotencyKey: rand.Text()}
-			m.waitForRecord(callUntilAnswered(m, "a machine accepts a record", func(ctx context.Context) (client.EntryStatus, error) {
-				return m.Machines[index%2].Client.Submit(ctx, submission)
-			}))
+			saveRecord(index % 2)
 		}
-		finalIndex = m.waitForRoles(2)
-		hasStalled = m.countLogLines(2, string(machines.CauseSilence)) > stallCount
-		testutil.RequireEqual(t, "the leader has stalled in every trial", hasStalled && trialIndex == maxTrialCount-1, false)
+		finalIndex, isWritable := m.waitForRoles(2), callUntilAnswered(m, "the health is read", unrelated.Client.GetHealth).IsWritable
+		if finalIndex == leaderIndex && !isWritable {
+			return
+		}
+		if countStalls() == stallCount || trialCount == maxTrialCount {
+			t.Fatalf("trial %d: the leader is %d and the unrelated node's is_writable %t, expected %d and false", trialCount, finalIndex, isWritable, leaderIndex)
+		}
+		m.requireSuccess(unrelated.KillWithChildren())
 	}
-	testutil.RequireEqual(t, "leader", finalIndex, leaderIndex)
-	testutil.RequireEqual(t, "the unrelated node is writable", callUntilAnswered(m, "the health is read", unrelated.Client.GetHealth).IsWritable, false)
 }
