@@ -146,6 +146,7 @@ and later pages can replace it. [docs/](../docs) describes the product. All revi
 - [Dishonest servers](dishonest-servers.md)
 - [Dishonest members](dishonest-members.md)
 - [Duration of `make test`](test-duration.md)
+- [Chance failures of the operator, cluster, member and console tests](chance-failures.md)
 - [Chance failures of the unit, wire and fault tests](chance-failures-of-unit-and-wire-tests.md)
 
 ## Reviews
@@ -164,5 +165,6 @@ and later pages can replace it. [docs/](../docs) describes the product. All revi
 - [Review of changed fault tests and of security fixes](test-review.md)
 - [Review of the tests changed for named rounds and runs](test-review-named-rounds-and-runs.md)
 - [Review of the tests changed for protocol 4](test-review-protocol-4.md)
+- [Review of the tests changed against chance failures](test-review-chance-failures.md)
 - [Every warning, caveat and option](caveats.md)
 - [Trial by a new user](trial.md)
