@@ -55,3 +55,12 @@ in X25519. A vector ladder might halve that, but would replace a library's primi
 
 The whole day was run once with that row's settings, on a machine with a load average of 50 to 165: fetched in 235 s and scanned in 479 s, with 1,008 s of processor time
 and a peak of 97 MB. It has not been run on an idle machine.
+
+## At the world load
+
+One run of `BenchmarkCatchUp` with 3,600 blocks of 400 entries, on four cores that the nine replicas shared: fetched in 51 s and scanned in 95 s, with 76 s of processor time, or 52 µs an entry.
+A day has 55 million entries, so that extrapolates to an hour. It is the longest of the [command times](../docs/command-times.md#at-the-world-load), and is not fixed.
+
+The member used 0.8 cores on average, so X25519 was not the limit here. The likely one, not yet profiled, is the scan's batch of 2,048 entries: six such blocks
+leave two of its eight workers idle, and each batch ends with a serial commit. Larger batches during catch-up, or opening the next one during that commit, should be tried first.
+A sealed record that was posted at the start was certified only after the fetch. Whether it had to wait was not investigated.
