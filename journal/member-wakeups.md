@@ -53,7 +53,8 @@ Two members of each variant ran side by side in `meridian dev` with 100 others, 
 | Also `GOMAXPROCS=1` | 1.36 to 1.45; 2.98 to 3.03 | 0.66 to 0.68; 1.07 to 1.11 | 97 to 105 |
 
 The timer and the system calls gain little apart, because either cause alone wakes the monitor. When the host was quieter, both processes took 3.2% before and 2.4 to 2.5% after at the world load.
-With AVX2 and 6,000 members on a saturated machine, the least busy member took 1.50, 1.50 and 1.60% at the Compact load, against 2.10, 1.85 and 1.85%.
+With AVX2 and 6,000 members on a saturated machine, the least busy member took 1.50, 1.50 and 1.60% at the Compact load, against 2.10, 1.85 and 1.85%. With 1,500 members
+at 200 entries a second it took 4.33, 4.13 and 4.20%, against 5.33, 4.73 and 4.73%, so the aim of 3% is missed there.
 By construction, a block is read 5 ms later on average. The short wire test passed, with an AUC of 0.504 [0.473, 0.532] per round. The long one was not repeated.
 
 ## The limit at the world load
