@@ -58,6 +58,8 @@ and later pages can replace it. [docs/](../docs) describes the product. All revi
 - [Failover of a member's worker](failover.md)
 - [One slow server: ejection by comparison](slow-servers.md)
 - [Ejections and demotions on real machines](false-ejections.md)
+- [Elections on noisy hosts](noisy-hosts.md)
+- [Closing blocks: a retry in the round after a void one](closing-blocks.md)
 - [A member's choice of worker, and its spare connection](worker-choice.md)
 - [The start-up barrier without a clock](restart-barrier.md)
 - [Catching up with padded blocks](catch-up.md)

@@ -46,3 +46,4 @@ With 10,000 members and 75 workers, the aggregators changed 18 times in 45 s. Un
 
 One void round is 1.7% of a minute, and a far member has sent the next round before it learns of it. Under protocol 4 a failed aggregator always voids one, because members have encrypted to its key.
 The tests therefore allow 2 s more for each such round, which is looser than before. Slow disks at all three aggregators void three rounds, since each is replaced at another time.
+[Closing blocks](closing-blocks.md) and [later changes of the election](noisy-hosts.md) replaced those limits.

@@ -11,13 +11,18 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-// runFailover has a table that is too large to be damaged by chance, which would lower the write rate.
-func runFailover(t *testing.T, injectFault func(*simulation)) {
-	t.Parallel()
+// getUndamagedParameters returns a table that is too large to be damaged by chance, which
+// would lower the write rate and demote the aggregators.
+func getUndamagedParameters() ledger.Parameters {
 	parameters := ledger.DefaultParameters()
 	parameters.ProjectionCount, parameters.CellCount, parameters.WriteCount, parameters.RoundCapacity = 3, 32, 2, 10
+	return parameters
+}
+
+func runFailover(t *testing.T, injectFault func(*simulation)) {
+	t.Parallel()
 	result := runSchedule(newOptions(0), func(s *simulation) {
-		s.buildCluster(ledgertest.Options{ReplicaCount: 3, MemberCount: 6, Parameters: parameters})
+		s.buildCluster(ledgertest.Options{ReplicaCount: 3, MemberCount: 6, Parameters: getUndamagedParameters()})
 		s.scheduleRequests()
 		injectFault(s)
 		s.runUntil(s.now + 2*time.Second)

@@ -45,7 +45,9 @@ func (m *machine) newResourceMeter() func() protocol.ResourceUse {
 			uses[index], previous[index] = float64(busyDuration-previous[index])/float64(max(1, m.sim.now-startTime)), busyDuration
 		}
 		startTime = m.sim.now
-		return protocol.ResourceUse{CoreCount: 1, BusyMillicores: uint32(1000 * uses[0]), Throughput: uint64(max(uses[1]*m.egress.rate, uses[2]*m.ingress.rate))}
+		return protocol.ResourceUse{
+			CoreCount: 1, BusyMillicores: uint32(1000 * uses[0]), Throughput: uint64(max(uses[1]*m.egress.rate, uses[2]*m.ingress.rate)), StolenPercent: m.stolenPercent,
+		}
 	}
 }
 

@@ -28,10 +28,12 @@ const maxClockError = 20 * time.Millisecond
 
 // machine is the part of a node that outlasts its processes.
 type machine struct {
-	sim   *simulation
-	index int
-	name  string
-	role  Role
+	// stolenPercent is what a server with a limited processor reports.
+	stolenPercent uint8
+	sim           *simulation
+	index         int
+	name          string
+	role          Role
 	// address and group are those of a server.
 	address string
 	group   uint8
