@@ -211,7 +211,7 @@ func (m *healthMonitor) measureServers(isRoundOverdue bool) {
 			if now < r.getProbationEnd() && r.isConfirmed && r.noise > 2*typicalNoise+probationNoise && !isSaturated {
 				r.badTime = now
 			}
-			if isBlocked || r.excess >= spareFactor*excessLimit || r.excess >= excessLimit && (hasSpare || isRoundOverdue && id == aggregator || now < r.getProbationEnd()) {
+			if isBlocked || r.excess >= spareFactor*excessLimit || r.excess >= excessLimit && (hasSpare || now < r.getProbationEnd()) {
 				r.excess = minExcess / 2
 				r.startProbation(now)
 				r.incarnation = incarnation
