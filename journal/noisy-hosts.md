@@ -39,9 +39,10 @@ So a neighbor on the same kernel causes no handover, only an ejection once it is
 | Cause | Change | p99 with all three aggregators slow, s |
 | --- | --- | --- |
 | A slow disk lets a heartbeat pass between two syncs, and the peak of that delay extended its own timeout to 1.6 s | A stalling replica that lacks a block for 500 ms is ejected | 4.4 to 6.9 in three phases, then 3.7 to 4.8 in six |
-| A slow link's evidence hovered at 550 to 700 ms, under a limit of 780, while rounds took 2 s | The aggregator of an overdue round needs 300 ms less, and no spare | 8.0 in one phase, then 3.9 to 6.3 in ten |
+| A slow link's evidence hovered at 550 to 700 ms, under a limit of 780, while rounds took 2 s | The aggregator of an overdue round needs 300 ms less | 8.0 in one phase, then 3.9 to 6.3 in ten |
 
 Lowering that limit for every server ejected a healthy one in one phase of ten. It used up the group's spare, and the p99 was 11 s.
+Letting the aggregator do without a spare, as in the ten phases above, later ejected a healthy successor for the other groups' slow rounds, and was removed.
 [Closing blocks](closing-blocks.md#method) describes these measurements.
 
 A member that missed one content took the next 64 from another group, which serves it last. A single timeout now counts for 4 rounds. We did not measure that by itself.

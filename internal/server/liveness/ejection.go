@@ -91,8 +91,10 @@ type healthRecord struct {
 	// behindCount is the number of consecutive measurements at which it lacked a block of this replica.
 	behindCount int
 	excess      time.Duration
-	// noise is the mean of the server's StolenPercent.
-	noise float64
+	// noise is the mean of the server's StolenPercent. It last extended a probation at noisyTime,
+	// which is no bad measurement: a slow server can take this one's place.
+	noise     float64
+	noisyTime time.Duration
 	// badTime is that of the latest bad measurement. Its probation has doubled level times.
 	badTime time.Duration
 	level   int
@@ -115,7 +117,7 @@ func (r *healthRecord) getProbationEnd() time.Duration {
 	if r.badTime == 0 {
 		return 0
 	}
-	return r.badTime + r.getProbation()
+	return max(r.badTime, r.noisyTime) + r.getProbation()
 }
 
 // startProbation starts or extends an ejection.
@@ -209,7 +211,7 @@ func (m *healthMonitor) measureServers(isRoundOverdue bool) {
 		default:
 			r.excess = max(0, r.excess+computeSample(delay, status.Lag)-allowance)
 			if now < r.getProbationEnd() && r.isConfirmed && r.noise > 2*typicalNoise+probationNoise && !isSaturated {
-				r.badTime = now
+				r.noisyTime = now
 			}
 			if isBlocked || r.excess >= spareFactor*excessLimit || r.excess >= excessLimit && (hasSpare || now < r.getProbationEnd()) {
 				r.excess = minExcess / 2

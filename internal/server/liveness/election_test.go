@@ -220,6 +220,11 @@ func TestEjectedServerReturnsOnlyFromAQuietHost(t *testing.T) {
 	noisy.lag = 0
 	n.runFor(2 * minProbation)
 	testutil.RequireEqual(t, "IsEjected on a noisy host", n.getObserver().IsEjected(noisy.id), true)
+	slow := n.getReplica(0, 4)
+	slow.lag = time.Second
+	n.runFor(time.Second)
+	slow.lag = 0
+	testutil.RequireEqual(t, "IsEjected of a slow server beside it", n.getObserver().IsEjected(slow.id), true)
 	noisy.load.StolenPercent = 0
 	n.runFor(minProbation + 2*noiseDuration)
 	testutil.RequireEqual(t, "IsEjected on a quiet host", n.getObserver().IsEjected(noisy.id), false)
