@@ -96,6 +96,11 @@ var otherMutations = []mutation{
 	)),
 	newMutation("aggregator ignores min_participants", PropertySum, testutil.ReplaceSource(
 		"internal/server/aggregator/bundle.go", "acceptedCount >= a.Configuration.MinParticipants()", "acceptedCount >= 1",
+	), testutil.ReplaceSource(
+		"internal/server/aggregator/bundle.go", "mutedCount < a.Configuration.MinParticipants()", "$0 && r.audit.acceptedCount >= a.Configuration.MinParticipants()",
+	)),
+	newMutation("aggregator sums the shares of a muted table", PropertyTable, testutil.ReplaceSource(
+		"internal/server/aggregator/tables.go", "r.tables = nil; r.audit.isMuted", "$0 && false",
 	)),
 	newMutation("aggregator sends a partial sum", PropertyTable, testutil.ReplaceSource(
 		"internal/protocol/reduction/collector.go", "c.missing[index] = remaining", "$0[:0]",
