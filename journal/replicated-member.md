@@ -101,6 +101,23 @@ A planted delay of 0.4 ms gave 0.559, and was detected in 120 pairs. One of 0.2 
 
 An isolated leader logs `duplicate_key` once it is replaced.
 
+## Power loss on separate hosts
+
+Two runs of `TestMachinesOnSeparateHosts`, in a ledger of 6,000 members at the Compact load with 1-second rounds. A power loss killed a virtual machine's processes and dropped its unsynced writes.
+Each machine lost power in turn for 5 s, and later all three at once. The time of a fault is that of the takeover in the log, less 0.5 s.
+
+| Fault | From it until records arrive again |
+| --- | --- |
+| A follower loses power, four times | No gap above 2.01 s |
+| The leader loses power | 5.5 s; 7.5 s in the second run, in which an aggregator's link was also capped |
+| The leader is cut off from the other two, in the first run | **8.4 s, which misses the 8 s.** Its last records arrived 1.6 s after the cut |
+| All three lose power for 7 s, in the first run | 14.5 s |
+
+**The second run passed its check:** 179 acknowledged submissions, 16 of them cancelled, and 7 consumed replies, with none lost, repeated, misordered or skipped. There all three lost power a second after the last post, and the queue then took 28 s to drain.
+
+**The first run has no verdict.** Its check was still reading pages when the servers stopped, 47 s after the last post, and the other members had left 17 s before. A slow drain would explain that, but no log proves it.
+Its 1,407 recorded answers include 559 acknowledged submissions, two with status 500, three with 503, and no 404. No read returned a consumed record. They cannot show that each record was saved once, since the ledger was not kept.
+
 ## Tests
 
 `replication` runs seeded schedules of kills, freezes, partitions, power losses, and old and empty disks, and detects four planted bugs.
