@@ -28,8 +28,8 @@ import (
 // warmUpDuration passes between the start of the last member and that of the load.
 const warmUpDuration = 10 * time.Second
 
-// routerThreadCount is low because further threads only spin between packets.
-const routerThreadCount = 3
+// The router gets one in routerCoreDivisor cores, and at least minRouterThreadCount. Further threads only spin between packets.
+const routerCoreDivisor, minRouterThreadCount = 4, 3
 
 type options struct {
 	executable, outputDirectory string
@@ -42,7 +42,7 @@ func main() {
 	flag.StringVar(&o.outputDirectory, "dir", os.TempDir(), "existing directory that receives one subdirectory of logs and results per run")
 	flag.IntVar(&o.membersPerProcess, "members-per-process", 50, "members that share a process; with 1 they shape their packet timing")
 	flag.Parse()
-	runtime.GOMAXPROCS(routerThreadCount)
+	runtime.GOMAXPROCS(max(minRouterThreadCount, runtime.NumCPU()/routerCoreDivisor))
 	if err := runScenarios(o, flag.Args()); err != nil {
 		fmt.Fprintln(os.Stderr, "Error:", err)
 		os.Exit(1)

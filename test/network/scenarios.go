@@ -27,9 +27,9 @@ const scaledMemberCount = 300
 type topology struct {
 	memberCount, replicaCount int
 	linkMbitPerSecond         float64
-	// isScaled makes the members load each server's link as fullMemberCount members would.
-	isScaled          bool
-	nearPath, farPath emulator.Path
+	// The members load each server's link as modeledMemberCount members would, unless that is 0.
+	modeledMemberCount int
+	nearPath, farPath  emulator.Path
 	// load, unless zero, replaces the roster's size as the source of the parameters.
 	load sizing.Load
 }
@@ -44,10 +44,10 @@ var (
 	lanPath = emulator.Path{MTU: jumboMTU}
 
 	referenceTopology = topology{
-		memberCount: scaledMemberCount, replicaCount: 5, linkMbitPerSecond: 1000, isScaled: true,
+		memberCount: scaledMemberCount, replicaCount: 5, linkMbitPerSecond: 1000, modeledMemberCount: fullMemberCount,
 		nearPath: emulator.Path{MTU: jumboMTU, RoundTrip: 30 * time.Millisecond}, farPath: emulator.Path{MTU: 1500, RoundTrip: 250 * time.Millisecond, LossProbability: 0.005},
 	}
-	lanTopology    = topology{memberCount: scaledMemberCount, replicaCount: 3, linkMbitPerSecond: 2500, isScaled: true, nearPath: lanPath, farPath: lanPath}
+	lanTopology    = topology{memberCount: scaledMemberCount, replicaCount: 3, linkMbitPerSecond: 2500, modeledMemberCount: fullMemberCount, nearPath: lanPath, farPath: lanPath}
 	smallTopology  = topology{memberCount: 12, replicaCount: 3, linkMbitPerSecond: 1000, nearPath: lanPath, farPath: lanPath}
 	mediumTopology = topology{memberCount: 300, replicaCount: 3, linkMbitPerSecond: 1000, nearPath: lanPath, farPath: lanPath}
 )
@@ -55,7 +55,14 @@ var (
 // newFarTopology returns few members with the frames of load, so that only the far ones' path is a limit.
 func newFarTopology(load sizing.Load, farMTU int) topology {
 	t := referenceTopology
-	t.memberCount, t.replicaCount, t.isScaled, t.load, t.farPath.MTU = 30, 3, false, load, farMTU
+	t.memberCount, t.replicaCount, t.modeledMemberCount, t.load, t.farPath.MTU = 30, 3, 0, load, farMTU
+	return t
+}
+
+// newWorldTopology returns memberCount members that stand for 1,000 with the world load on the reference network.
+func newWorldTopology(memberCount int) topology {
+	t := referenceTopology
+	t.memberCount, t.modeledMemberCount, t.load = memberCount, 1000, worldLoad
 	return t
 }
 
@@ -76,11 +83,11 @@ func (t topology) getParameters() ledger.Parameters {
 // getLinkRates returns the rates of a server's links without a fault.
 func (t topology) getLinkRates() (egress, ingress emulator.LinkRates) {
 	rate := t.linkMbitPerSecond * bytesPerMegabit
-	if !t.isScaled {
+	if t.modeledMemberCount == 0 {
 		return emulator.LinkRates{MemberRate: rate, ServerRate: rate}, emulator.LinkRates{MemberRate: rate, ServerRate: rate}
 	}
-	egress = emulator.LinkRates{MemberRate: rate * float64(t.memberCount) / fullMemberCount, ServerRate: rate}
-	return egress, emulator.LinkRates{MemberRate: rate * t.computeGroupInputSize() / topology{memberCount: fullMemberCount}.computeGroupInputSize(), ServerRate: rate}
+	egress = emulator.LinkRates{MemberRate: rate * float64(t.memberCount) / float64(t.modeledMemberCount), ServerRate: rate}
+	return egress, emulator.LinkRates{MemberRate: rate * t.computeGroupInputSize() / topology{memberCount: t.modeledMemberCount, load: t.load}.computeGroupInputSize(), ServerRate: rate}
 }
 
 // computeGroupInputSize returns the bytes that the members send to a group in a round.
@@ -127,6 +134,8 @@ var scenarios = append([]scenario{
 	{"reference", referenceTopology, time.Minute, nil, map[metric]float64{metricP99: referenceP99, metricNearP99: 2, metricFarP99: 3}},
 	{"far-compact", newFarTopology(compactLoad, 1500), time.Minute, nil, map[metric]float64{metricNearP99: 1.8, metricFarP99: 2}},
 	{"far-world", newFarTopology(worldLoad, 1500), time.Minute, nil, map[metric]float64{metricNearP99: 1.8, metricFarP99: 2}},
+	{"world-300", newWorldTopology(300), 40 * time.Second, nil, map[metric]float64{metricFarP99: 2}},
+	{"world-1000", newWorldTopology(1000), 40 * time.Second, nil, map[metric]float64{metricFarP99: 2}},
 	{"far-world-jumbo", newFarTopology(worldLoad, jumboMTU), time.Minute, nil, map[metric]float64{metricNearP99: 1.8, metricFarP99: 2}},
 	{"far-world-replicas-cut", newFarTopology(worldLoad, 1500), time.Minute, []fault{{15 * time.Second, 40 * time.Second, cutOffHosts(selectOtherReplicas)}}, map[metric]float64{metricFarP99: 3}},
 	{"far-world-members-cut", newFarTopology(worldLoad, 1500), 80 * time.Second, []fault{{15 * time.Second, 35 * time.Second, cutOffHosts(selectFarHost)}}, map[metric]float64{metricNearP99: 2.5, metricDrain: 40}},
