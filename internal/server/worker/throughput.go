@@ -21,6 +21,8 @@ const (
 	probeFactor, yieldFactor = 2, 0.8
 	// minProbeDuration is the time in which stripes at probeFactor times the rate of a link become overdue.
 	minProbeDuration = 450 * time.Millisecond
+	// minFirstLoad is the load from which a content shows an overload. A milder one delays the next contents until they do.
+	minFirstLoad = 1.25
 	// maxRateAge is the number of blocks for which a result counts.
 	maxRateAge = 3
 	// A result of recoveryFactor times the needed rate ends an overload at once. Lower ones are smoothed.
@@ -162,7 +164,7 @@ func (m *throughputMeter) pollAcknowledgments(isSending, isStalled bool, now tim
 		if len(t.samples) < minSampleCount || now > t.endTime+sampleTimeout {
 			return true
 		}
-		rate, isComplete := t.computeRate()
+		rate, isComplete := t.computeRate(m.getLoad() > 1)
 		if isComplete {
 			m.completeTransfer(t, rate)
 		}
@@ -179,6 +181,8 @@ func (m *throughputMeter) completeTransfer(t transfer, rate float64) {
 	switch isThrottled := m.getLoad() > 1 && !t.isFree && sendRate < m.neededRate/recoveryFactor; {
 	case t.hasYielded && rate == 0, (t.hasYielded || t.isOverlapping) && m.getLoad() > 1 && rate > m.rate/2 && rate < m.rate:
 		m.age = 0 // The worker itself has slowed the transfer.
+	case m.getLoad() <= 1 && rate*minFirstLoad > m.neededRate:
+		m.addResult(0)
 	case rate == 0 && isThrottled:
 		m.addResult(sendRate) // The link has kept up, but not with the rate of every round.
 	default:
@@ -206,12 +210,19 @@ func (m *throughputMeter) isFree() bool {
 
 // computeRate returns the median rate up to the acknowledged samples among the last two thirds, once those are half.
 // It returns 0 if half were timely: the link has then kept up. A third of the receivers can thus cause no result.
-func (t *transfer) computeRate() (rate float64, isComplete bool) {
-	maxDelay := sampleTimeout
+// Unless isOverloaded, it leaves out the delay of the fastest sample, which a large stripe has on any link.
+func (t *transfer) computeRate(isOverloaded bool) (rate float64, isComplete bool) {
+	minDelay, maxDelay, baseDelay := sampleTimeout, sampleTimeout, time.Duration(0)
 	for _, s := range t.samples {
-		if t.wasStalled && s.acknowledgmentTime != 0 {
-			maxDelay = min(maxDelay, s.acknowledgmentTime-s.sendTime+acknowledgmentDelay/2)
+		if s.acknowledgmentTime != 0 {
+			minDelay = min(minDelay, s.acknowledgmentTime-s.sendTime)
 		}
+	}
+	if t.wasStalled {
+		maxDelay = minDelay + acknowledgmentDelay/2
+	}
+	if !isOverloaded {
+		baseDelay = minDelay
 	}
 	var rates []float64
 	samples, timelyCount := t.samples[len(t.samples)/3:], 0
@@ -222,7 +233,7 @@ func (t *transfer) computeRate() (rate float64, isComplete bool) {
 		if s.acknowledgmentTime <= s.sendTime+min(maxDelay, 2*s.roundTrip+deliveryTimeout) {
 			timelyCount++
 		}
-		rates = append(rates, float64(s.position)/max(s.acknowledgmentTime-t.startTime-2*s.roundTrip, burstInterval).Seconds())
+		rates = append(rates, float64(s.position)/max(s.acknowledgmentTime-t.startTime-max(baseDelay, 2*s.roundTrip), burstInterval).Seconds())
 	}
 	if 2*len(rates) < len(samples) || 2*timelyCount >= len(samples) {
 		return 0, 2*len(rates) >= len(samples)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/testutil"
 )
 
@@ -63,4 +64,29 @@ func TestMeasuredRateExpires(t *testing.T) {
 	testutil.RequireEqual(t, "load after maxRateAge blocks", meter.getLoad(), 2)
 	meter.countBlock()
 	testutil.RequireEqual(t, "load after one more", meter.getLoad(), 0)
+}
+
+// slowStartConnection acknowledges the start of a stripe without its extraDelay.
+type slowStartConnection struct{ *linkConnection }
+
+func (c slowStartConnection) GetSendState() node.SendState {
+	state := c.linkConnection.GetSendState()
+	if c.ackTime != 0 && c.link.now >= c.ackTime-c.extraDelay {
+		state.AcknowledgedBytes = max(state.AcknowledgedBytes, 2)
+	}
+	return state
+}
+
+// Rounds fill 87% of the link, and each stripe takes several round trips.
+func TestSlowStartOfLargeStripesFeignsNoFullLink(t *testing.T) {
+	link := newMockLink()
+	link.queue.meter.neededRate = 0.87 * testLinkRate
+	for index := range 400 {
+		connection := slowStartConnection{&linkConnection{link: link, extraDelay: time.Duration(200+index%7*10) * time.Millisecond}}
+		link.queue.addStripe(classRegular, pendingStripe{connection: connection, round: 1, body: testStripe})
+	}
+	for link.queue.sendDueStripes(link.now) || len(link.queue.meter.transfers) > 0 {
+		link.now += burstInterval
+	}
+	testutil.RequireEqual(t, "load", link.queue.meter.getLoad(), 0)
 }
