@@ -19,13 +19,14 @@ The suspect was the fan-out, which workers paced at the declared rate. **That gu
 | Stop | If three eighths of the early parts are missing, reports ask members to leave out the other named rounds | The flood lasts 1.2 rounds' bytes instead of 2 or 3. Members follow the median of three groups |
 | Measure uploads | Bytes received from the round's start to its quorum | It gave 1.68 and 3.07 for true loads of 1.67 and 3.33, in time for that round's list |
 | Measure contents | Bytes sent until the median acknowledgment among the last two thirds of 32 samples | It is the only signal once uploads are spread, and a third of the receivers cannot move it |
-| Request | A gap of 2 up to a load of 2.15, and then the load plus half a round | A table carries 2.2 rounds, so a gap of 2.5 already loses ground. Gap 1.5 puts a round into one second |
+| Request | A gap of 2 up to a load of 2.15, and then 1.25 times the load, rounded up | A table carries 2.2 rounds, so a gap of 2.5 already loses ground. A fractional gap puts every other round into too short a time |
 | Spread | Parts fill the interval, at positions from the golden ratio. The lead rises in one step | Random positions put several parts into a queue that holds one |
 | Probe | TCP stripes leave at twice the measured rate, and at the declared one after 450 ms without delay | One content shows a recovery. Datagrams keep the measured rate |
-| Yield | No content starts from 400 ms before a round until its block | Otherwise one late block's content delays the next block, for ever: 1.7 s instead of 0.4 |
+| Yield | While the ledger is paced, no content starts from 400 ms before a round until its block | Otherwise one late block's content delays the next block, for ever: 1.7 s instead of 0.4 |
 
 Datagram members send a part within its window at any loss, and have a window in unused rounds. Servers repeat their reports for 3 s, because a member cannot otherwise learn that a whole part was lost.
-Heartbeats that are late at most peers, and still arrive, extend the failure timeout before any part is overdue. The even spreading of stripes over the gap is gone.
+Heartbeats that are late at most peers, and still arrive, extend the failure timeout before any part is overdue. On a full link it grows by 8 s.
+The even spreading of stripes over the gap is gone.
 
 ## What each step gained
 
@@ -47,11 +48,24 @@ Heartbeats that are late at most peers, and still arrive, extend the failure tim
 
 The emulated runs are single ones on four cores of a busy machine, with 150 members, 3 x 3 replicas, links scaled as for 6,000, and a fault of 30 s. The first had 300 members and 3 x 5, and lacked processor time.
 
+## Small ledgers
+
+With 12 members the servers' own messages are the load, and two kinds do not shrink with the rate: heartbeats, and key announcements, which every replica repeated twice a second.
+An overloaded replica now repeats one only after a connection was replaced. Six seeds each, longest time between blocks:
+
+| Fault | Before | After | No repetition even without an overload (four seeds) |
+| --- | --- | --- | --- |
+| Links at 60% | 11 to 16.5 s | 6.5 to 13.3 s | 8.8 to 12.9 s |
+| Processors at 25% | 46 to 67 s | 25 to 53 s | 26 to 63 s |
+
+The last column also lowers the need, of which the fault is a share. The targets of 8 and 20 s are still missed: a list cannot tell a pipeline of 4 s from a stall, so headers name rounds that have passed.
+
 ## Wrong guesses
 
 - **A stop without a gap** is worse than none. A worker that had stopped its members measured nothing, its header named the rounds that they had left out, and no block came for 12 s.
 - **A link that keeps up has recovered.** It may only keep up with a probe that a bad estimate has slowed. The ledger then returned to every round, and had a second onset.
 - **Short delays show a free link.** The stall window keeps them short on any link. A unit test with a mock link found that.
+- **A slow content shows a slow link.** A large stripe takes several round trips anywhere, which is half of a round of 500 ms. An overload now starts only at a load of 1.25, without the fastest sample's delay.
 - **Fallback rounds by the measured load.** Workers at 2.1 and 2.5 asked for different multiples, and divided the members.
 - **BBR starves the servers' connections after loss.** `ss` showed no such state. The idle seconds were waits for far members.
 
@@ -60,4 +74,6 @@ The emulated runs are single ones on four cores of a busy machine, with 150 memb
 - **A miss at the onset costs two more rounds.** The late header names the rounds after the break, and only its participants hold the lease for those. At gap 2 nothing is repaid.
 - **A member sends at most 0.7 rounds ahead,** so below about 45% the late parts exceed the link in every round. TCP repeats them in time, and datagrams often do not.
 - **The simulator's p99 is noisy:** it rests on three entries, and a member's public entries are saved one at a time. A block that takes over a second doubles each one's turn.
+- **At 60% the simulator has two stable states.** The aggregator's link is 96% full during the early parts. Its blocks take either 0.4 s or 1.5 to 2 s, and the second state gives a p99 of 13 to 17 s in about a quarter of the seeds. A pause before the early parts did not remove it.
+- **A backlog at gap 2 still delays new entries by 8 s** after six void rounds. No order helps without parking 2 s of the backlog for over half a minute, so only a [larger table during a gap](fifo-release.md#the-margin-during-a-gap) would.
 - A worker with fewer than 8 members, or 3 near recipients, measures nothing.
