@@ -64,6 +64,15 @@ At the Compact load with idle links, the whole gain is thus the shorter lead tha
 
 Loopback segments nothing. Near members stay on TCP because of the first row.
 
+**The world load at an MTU of 1,500** (`world-300`, and the same with 600 members) ran on 32 EPYC threads, of which 600 members take 20. Links are scaled as for 1,000 members, and are 48 to 59% full.
+
+| Members; entries a second | Near p99, s | Far p99, s | Missing shares in 80 rounds | Time that the host withheld, core-s |
+| --- | --- | --- | --- | --- |
+| 300; 126 | 0.93, 0.92, 0.91 | 1.62, 1.07, 1.06 | 0, 2, 0 | 44, 4, 2 |
+| 600; 140 | 1.29, 2.65, 1.18 | 1.27, 2.81, 1.34 | 2, 3, 4 | 34, 33, 2 |
+
+Even if every missing share was a far member's, they took part in 99.97% of the rounds. The slow run had one stall of 2.2 s that hit near members too. On ten threads, 300 members never reached the full rate.
+
 ## The rate behind a busy server
 
 The first version had the prototype's rules, with one report a round instead of ten.

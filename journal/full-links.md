@@ -44,9 +44,11 @@ The even spreading of stripes over the gap is gone.
 | The kernel's arrival times; every change of the fallback is sent; windows in unused rounds | 8 to 15 | 0.19 to 0.35 | |
 | Contents at twice the measured rate | 6.6 to 7.8 | 0.41 to 0.51 | 17 and 33 |
 | Repeated reports; no return to every round from a slow probe | | | 9.2 |
-| **Yielding, and late parts count for the detection** (six and five seeds) | **5.8 to 10.8** | **0.22 to 0.48** | |
+| Yielding, and late parts count for the detection (six and five seeds) | 5.8 to 10.8 | 0.22 to 0.48 | |
+| **Whole gaps, a longer lead and failure timeout, no repeated announcements** (six and four seeds) | **6.0 to 9.2 in four; 15 and 17** | **0.33 to 0.55** | |
 
 The emulated runs are single ones on four cores of a busy machine, with 150 members, 3 x 3 replicas, links scaled as for 6,000, and a fault of 30 s. The first had 300 members and 3 x 5, and lacked processor time.
+At 30%, the version with yielding saved all entries with a p99 of 29 s, at most 9.8 s between blocks, and every round again after 7.6 s.
 
 ## Small ledgers
 
@@ -74,6 +76,6 @@ The last column also lowers the need, of which the fault is a share. The targets
 - **A miss at the onset costs two more rounds.** The late header names the rounds after the break, and only its participants hold the lease for those. At gap 2 nothing is repaid.
 - **A member sends at most 0.7 rounds ahead,** so below about 45% the late parts exceed the link in every round. TCP repeats them in time, and datagrams often do not.
 - **The simulator's p99 is noisy:** it rests on three entries, and a member's public entries are saved one at a time. A block that takes over a second doubles each one's turn.
-- **At 60% the simulator has two stable states.** The aggregator's link is 96% full during the early parts. Its blocks take either 0.4 s or 1.5 to 2 s, and the second state gives a p99 of 13 to 17 s in about a quarter of the seeds. A pause before the early parts did not remove it.
+- **At 60% the simulator has two stable states.** The aggregator's link is 96% full during the early parts. Its blocks take either 0.4 s or 1.5 to 2 s, and the second state gives a p99 of 13 to 20 s in about a third of the seeds. A pause before the early parts did not remove it.
 - **A backlog at gap 2 still delays new entries by 8 s** after six void rounds. No order helps without parking 2 s of the backlog for over half a minute, so only a [larger table during a gap](fifo-release.md#the-margin-during-a-gap) would.
 - A worker with fewer than 8 members, or 3 near recipients, measures nothing.

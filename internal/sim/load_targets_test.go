@@ -99,7 +99,7 @@ func TestKnownIssueFarMembersMissTheServiceTargets(t *testing.T) {
 }
 
 // The p99 of a run rests on three entries, whose author waits for each before it sends the next. About
-// one seed in four therefore misses a target, and any change of the nodes' code changes which ones do.
+// one seed in three therefore misses a target, and any change of the nodes' code changes which ones do.
 func TestSlowLinksMeetTheServiceTargetsInMostSeeds(t *testing.T) {
 	testutil.SkipIfShort(t)
 	const seedCount = 4
