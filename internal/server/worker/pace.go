@@ -1,7 +1,6 @@
 package worker
 
 import (
-	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -47,10 +46,11 @@ type pace struct {
 	isSaturated, hasBacklog bool
 	// hasBacklog holds until backlogEndTime. Until overloadEndTime, a missing header is more likely late than lost.
 	backlogEndTime, overloadEndTime time.Time
-	// loadTime is when the members' parts, the processors or two slow blocks last showed an overload. Late heartbeats alone may be a slow path.
-	loadTime time.Time
-	// overloadStartTime is zero, or the first sign of overload since the latest timely block.
-	overloadStartTime time.Time
+	// overloadDuration is the time with signs of overload since the latest timely block, the latest at signTime.
+	overloadDuration time.Duration
+	signTime         time.Time
+	// hasLoadSign is true if the members' parts, the processors or two slow blocks were among them. Late heartbeats alone may be a slow path.
+	hasLoadSign bool
 	// fallbackShift is the value for protocol.Report, and notifiedShift the one that all members have been sent.
 	fallbackShift, notifiedShift uint8
 }
@@ -84,7 +84,7 @@ func (w *Worker) HasBacklog() bool {
 
 // isOverloadLasting reports whether signs of overload have outlasted a stall, without a timely block since.
 func (p *pace) isOverloadLasting() bool {
-	return !p.overloadStartTime.IsZero() && p.overloadEndTime.Sub(p.overloadStartTime) > maxBriefDuration
+	return p.overloadDuration > maxBriefDuration
 }
 
 // hasQueues reports whether members' parts or servers' messages wait in queues. A round without a block is
@@ -141,7 +141,7 @@ func (w *Worker) recordBlockTiming(header *ledger.Header) {
 	}
 	w.fanout.stripes.useMeter((*throughputMeter).countBlock)
 	if !w.schedule.IsPaced() && configuration.RoundAt(now) < w.schedule.GetLastNamedRound()-1 {
-		p.overloadStartTime = time.Time{}
+		p.overloadDuration, p.hasLoadSign = 0, false
 	}
 	if p.overloadEndTime = now; w.schedule.IsPaced() {
 		p.overloadEndTime = configuration.RoundStart(w.schedule.GetLastNamedRound()).Add(min(delay, protocol.GetReportDeadline(configuration.Parameters)))
@@ -169,7 +169,7 @@ func (w *Worker) updateFallback(now time.Time) {
 	}
 	w.updateCongestion(now)
 	if w.pace.hasBacklog = now.Before(w.pace.backlogEndTime); w.pace.hasBacklog || w.pace.isSaturated || min(w.pace.pipelines[0], w.pace.pipelines[1]) > 2*maxUnconfirmedPipeline {
-		w.pace.loadTime = now
+		w.pace.hasLoadSign = true
 	}
 	if w.setFallback(now); w.pace.fallbackShift != w.pace.notifiedShift {
 		w.pace.notifiedShift = w.pace.fallbackShift
@@ -192,8 +192,15 @@ func (w *Worker) notifyOfFallback() {
 func (w *Worker) setFallback(now time.Time) {
 	overdueRound := protocol.GetOverdueRound(w.identity.Configuration, now)
 	isOverdue := w.getLongestPipeline(now, false) > 0 && w.schedule.FindNextRound(w.pace.blockRound) <= overdueRound || w.schedule.FindNextRound(w.closedRound) <= overdueRound
+	if isOverdue && w.hasQueues() {
+		// Separate brief faults must not add up to an overload by the time between them.
+		if elapsed := now.Sub(w.pace.signTime); elapsed > 0 && elapsed < overloadMemory {
+			w.pace.overloadDuration += elapsed
+		}
+		w.pace.signTime = now
+	}
 	if endTime := now.Add(overloadMemory); isOverdue && w.hasQueues() && endTime.After(w.pace.overloadEndTime) {
-		w.pace.overloadStartTime, w.pace.overloadEndTime = cmp.Or(w.pace.overloadStartTime, now), endTime
+		w.pace.overloadEndTime = endTime
 	}
 	switch parameters := w.identity.Configuration.Parameters; {
 	case w.isOnset() && (w.pace.hasBacklog || now.Before(w.pace.overloadEndTime)):
@@ -205,9 +212,9 @@ func (w *Worker) setFallback(now time.Time) {
 	case w.pace.collectDelay > getMaxCollectDelay(parameters) && w.pace.collectedRound > w.pace.blockRound:
 		// The rounds are lost, and the next ones would be too. Only a timely one shows that the overload has ended.
 		w.pace.fallbackShift = admission.GetFallbackShift(2 + uint64(w.pace.collectDelay/parameters.RoundDuration))
-	case w.pace.isOverloadLasting() && w.pausedGroups == 0 && w.pace.loadTime.After(w.pace.overloadStartTime):
+	case w.pace.isOverloadLasting() && w.pausedGroups == 0 && w.pace.hasLoadSign:
 		// The queues have drained only because members wait.
-		w.pace.fallbackShift = uint8(min(w.pace.overloadEndTime.Sub(w.pace.overloadStartTime)/maxBriefDuration, admission.MaxFallbackShift-1))
+		w.pace.fallbackShift = uint8(min(w.pace.overloadDuration/maxBriefDuration, admission.MaxFallbackShift-1))
 	default:
 		w.pace.fallbackShift = 0
 	}

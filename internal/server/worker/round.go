@@ -96,8 +96,8 @@ func (w *Worker) reopenRounds(current uint64) {
 	}
 	w.closedRound, w.fanout.reportedRound = min(w.closedRound, current), min(w.fanout.reportedRound, current)
 	w.unlistedRounds, w.failoverRound, w.pace.blockRound = nil, 0, min(w.pace.blockRound, current)
-	w.pace.collectedRound, w.pace.backlogEndTime, w.pace.overloadStartTime, w.pace.overloadEndTime = 0, time.Time{}, time.Time{}, time.Time{}
-	w.congestion.onsetRound = 0
+	w.pace.collectedRound, w.pace.backlogEndTime, w.pace.overloadEndTime = 0, time.Time{}, time.Time{}
+	w.pace.overloadDuration, w.congestion.onsetRound = 0, 0
 	clear(w.stragglers)
 	w.fanout.contents, w.fanout.contentRound = nil, 0
 }
