@@ -165,7 +165,8 @@ func TestSilentConnectionsAreEvictedAndAdmittedOnesAreNot(t *testing.T) {
 	for s.pollCount.Load() < 2 {
 		time.Sleep(time.Millisecond)
 	}
-	if !isEvicted(silent[9]) || isEvicted(silent[10]) {
+	// isEvicted is also false if its deadline passes before its read starts.
+	if _, err := silent[9].Read(make([]byte, 1)); !errors.Is(err, io.EOF) || isEvicted(silent[10]) {
 		t.Error("expected exactly the 10 oldest silent connections to be evicted")
 	}
 	s.expectStatus(s.sendRequest("/", 0, 0), http.StatusServiceUnavailable)
