@@ -48,3 +48,8 @@ the four blocks of its baseline precede the members' switch to spread stripes.
 
 A stall longer than the attempt window ends the member's [lease](named-rounds.md). It must then wait for the leases that another process could have taken, which is about four more rounds.
 After pauses of 2.7 and 5 s, a new record took 5 to 12 s, and twice over 20 s, on a host that was too busy for exact figures. The resend does not change that.
+
+**Full links after a failover.** With all three aggregators killed on the reference network, eight authors waited over a second, and up to 9.8 s, for the answer to a sealed record, 9 to 17 s after the fault.
+A node refuses to seal while it lacks more than two blocks, because its roster could be outdated. We infer that they lacked one content, which delays all later blocks, and that resends and catch-up
+get only what four full links leave. A node could seal as soon as certified headers without a change reach the confirmed height, but its entries would still wait for the blocks. Sending a
+member's oldest missing content before its newest one would address the cause. Neither was built.
