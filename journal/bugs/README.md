@@ -2,6 +2,7 @@
 
 Each page has the finder, the symptom, the cause, the fix, the test and the cost.
 
+- [A follower lost a held record when its inbox was rebuilt](hold-after-unscanned-blocks.md)
 - [A short ledger copy was never repaired](short-copy-scan.md)
 - [A CSV file with a split value in every row was saved](csv-split-value.md)
 - [A CSV row was saved with shifted values](csv-surplus-cell.md)

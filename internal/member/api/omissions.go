@@ -15,7 +15,7 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
-const partialGapCause = "some of their entries can be in earlier blocks that the node did not scan"
+const partialGapCause = "some of their entries, or the records that they wait for, can be in earlier blocks that the node did not scan"
 
 // gapDescriptions says what each kind of gap hides, and why.
 var gapDescriptions = [len(archive.Gaps{})]struct {

@@ -1,7 +1,8 @@
 package archive
 
 // An entry of an incomplete record may be the last of a record that began in unscanned blocks,
-// however long ago. Its block is therefore a gap until the record's other entries arrive.
+// however long ago. Its block is therefore a gap until the record's other entries arrive. A held pack may
+// likewise wait for one in those blocks. A complete scan would give it a cursor in its own block, which a follower has passed.
 
 import "slices"
 
@@ -16,7 +17,7 @@ const (
 type incompleteBlock struct {
 	_             struct{} `cbor:",toarray"`
 	Height, Round uint64
-	// OffsetSum is the sum of those entries' offsets in the log. A count could reach 0 through an
+	// OffsetSum is the sum of those entries' offsets in the log, and of the messages of its held packs. A count could reach 0 through an
 	// entry that a dishonest author uses in two records.
 	OffsetSum int64
 }
@@ -51,6 +52,19 @@ func (c *Coverage) completeEntries(message *storedMessage) {
 		}
 	}
 	c.removeIncompleteBlocks(func(block incompleteBlock) bool { return block.OffsetSum == 0 })
+}
+
+// markPackReleased removes a released pack from its incomplete block.
+func (t *Transaction) markPackReleased(pack completePack) {
+	if index := slices.Index(t.unusedOffsets, pack.MessageOffset); index >= 0 {
+		t.unusedOffsets = slices.Delete(t.unusedOffsets, index, index+1)
+		return
+	}
+	c := &t.Coverage
+	if index := slices.IndexFunc(c.IncompleteBlocks[:], func(block incompleteBlock) bool { return block.Height == pack.Completion.Height }); index >= 0 {
+		c.IncompleteBlocks[index].OffsetSum -= pack.MessageOffset
+		c.removeIncompleteBlocks(func(block incompleteBlock) bool { return block.OffsetSum == 0 })
+	}
 }
 
 // removeIncompleteBlocks also sets GapPartial to the range of the remaining blocks.

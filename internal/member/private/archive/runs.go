@@ -111,6 +111,7 @@ func (t *Transaction) addOrderedPack(author uint32, order seal.Order, pack compl
 	}
 	run.AuthorName, run.NextPosition, pack.Position = to.author, max(run.NextPosition, order.FirstUnsaved), order.Position
 	run.Held = slices.Insert(run.Held, sort.Search(len(run.Held), func(index int) bool { return run.Held[index].Position > pack.Position }), pack)
+	t.unusedOffsets = append(t.unusedOffsets, pack.MessageOffset)
 	return t.releasePacks(run, seal.MaxWindowEntryCount, to)
 }
 
@@ -125,6 +126,7 @@ func (t *Transaction) releasePacks(run *storedRun, maxEntryCount int, to *delive
 		pack := run.Held[0]
 		to.followsGap = to.followsGap || pack.Position > run.NextPosition
 		run.Held, run.NextPosition, entryCount = run.Held[1:], max(run.NextPosition, pack.Position+1), entryCount-pack.EntryCount
+		t.markPackReleased(pack)
 		if !pack.Completion.hasEntryOf(to.cursor) {
 			t.holds.MaxDelay = max(t.holds.MaxDelay, to.time.Sub(time.Unix(0, pack.UnixNanoseconds))+1)
 		}

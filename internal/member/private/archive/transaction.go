@@ -58,7 +58,7 @@ type Transaction struct {
 	storedMaxDelay time.Duration
 	changedRuns    map[uint32]*storedRun
 	// The remaining fields describe the items since FinishBlock. unusedOffsets holds the entries
-	// that belong to no message.
+	// that belong to no message, and the messages that are held.
 	unusedOffsets []int64
 	lastRecordID  ledger.Hash
 }

@@ -58,6 +58,22 @@ func listGapFlags(records []archive.SavedRecord) (flags string) {
 	return flags
 }
 
+// A rebuild from all blocks puts the held record before the cursor of a follower, which must learn that it may lack it.
+func TestHoldAfterUnscannedBlocksIsAGapUntilItEnds(t *testing.T) {
+	l := newTestLedger(t)
+	l.savePacks(l.sealAt(7, 0, 10))
+	l.PrunedHeight = 1
+	l.savePacks(l.sealAt(7, 1, 10), l.sealOrdered(2, seal.Order{Run: 8}, 10))
+	b := l.openInbox(memfs.New(1))
+	requireHolds(t, b, 3, "member 0 in 2-2;")
+	testutil.RequireEqual(t, "gap of the hold", b.GetGaps()[archive.GapPartial], archive.Gap{FirstHeight: 2, LastHeight: 2, LastRound: 2})
+
+	l.savePacks(l.sealAt(9, 0, 10))
+	testutil.RequireSuccess(t, inboxtest.ScanAllBlocks(b))
+	requireHolds(t, b, 4, "")
+	testutil.RequireEqual(t, "gap after the release", b.GetGaps()[archive.GapPartial], archive.Gap{})
+}
+
 func TestHeldRecordsFollowTheirPredecessorAndKeepTheirTime(t *testing.T) {
 	l := newTestLedger(t)
 	first, second, filler, fourth, unordered := l.sealAt(7, 0, 10), l.sealAt(7, 1, 10, 2000), l.sealAt(7, 2), l.sealAt(7, 3, 10), l.sealAt(0, 0, 10)
