@@ -51,6 +51,16 @@ So the figures show what was tried, and are too few for a rate. Three failures o
 **One failure was the product's.** [Evicted connections kept their headers](bugs/evicted-headers.md), which exceeded a member's memory limit in one run of six. Reading had judged that limit safe, from a usual margin of 44 MiB.
 Only repetition found it.
 
+After that fix, one CI run passed all five suites in both tiers. We then repeated the tests with the least margin on two cores, while stopping processes. None failed.
+
+| Tests | Runs | Nearest to a limit |
+| --- | --- | --- |
+| Starvation of a member's clients, and tokens | 13 | 145 to 170 MiB in the private process, which may have about 200 |
+| A server's memory | 7 | 191 to 209 of 256 MB |
+| Killed replicas, lost quorums, workers and webhooks | 7 | |
+| Second nodes, succession and roster | 4 | |
+| The short tier of `operations` | 3 | |
+
 ## What remains
 
 - A member that stays behind for less than a minute no longer fails these suites, except in `TestNoKindOfClientStarvesAnother`.
