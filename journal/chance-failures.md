@@ -67,5 +67,6 @@ After that fix, one CI run passed all five suites in both tiers. We then repeate
 - On one core, that test's 1,000 concurrent records took over the 30 s that the API lets a request queue, in one of two runs. On two cores they take 3 s. Its job has three.
 - Four console subtests and `TestTokensAndTLS` wait for a moment without any alarm. With a node stopped every 2 s, `excluded` never ended. We kept the assertion.
 - The upgrade test's packed record ends after about 20 rounds. A test process that is delayed for that long while the ledger runs on still fails.
+- The two tests of a second node assume that the first keeps its rank, which it loses after about 2 s without an answer. We never saw that.
 - `testHangingNode` has a limit of 5 s in real time, of which the console needs 2.5.
 - The console shows an outage's error for 3 s, and several subtests must poll within them.

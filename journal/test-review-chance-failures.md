@@ -24,6 +24,7 @@ Tests of new mechanisms are not listed.
 | cc3592f1, rule `overheld` | No entries during a new process's barrier | It ends two rounds after an attempt window. A test shows that 18 rounds pass and 28 do not |
 | 369baaaf, wire sizes | Any two frames beside a full resend | Each needs its exact size, and three are refused |
 | c7b05caa, several machines | Any 503 that ends, and a 500 after a lost session | Requests are repeated under idempotency keys, and a refused one must never be saved. A document and a list without keys no longer pass through a follower here |
+| 853613fa, several machines | An unrelated node that wins in up to two trials, each with a logged stall of the leader or of the servers. It no longer starts while the ledger does | A node that gets no answer for an attempt window ranks as new. Another member's log is the evidence for the servers' stall. A trial without a stall must pass |
 | 4637163a, 6f97fb71, dc20d27b | Less load beside a cluster: two tests in sequence, longer rounds on a busy host, builds at a low priority | None of that load was part of a test's design. An idle host has the same rounds as before |
 
 ## As strict, or stricter
