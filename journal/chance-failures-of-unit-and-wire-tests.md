@@ -65,6 +65,7 @@ Two steps were wrong by reading only. A disk snapshot did not wait for the priva
 | `TestServerIgnoresDatagramsFromAnotherAddress` | It gave the server's handshake 5 ms, and expected a second report that a stall of 400 ms cancels | It waits for the session, and sends a probe for each answer |
 | The transport tests' proxy | It bound UDP to a port that the kernel had chosen for TCP | It finds a port that is free for both |
 | `TestStalledUploadYieldsItsResources`, `TestListWaitsForARecentHoldAndIgnoresALaterOne`, the client's follower tests | Real timeouts of 0.5 to 3 s | `testing/synctest`, with `testutil.PipeListener` in place of sockets |
+| `TestSilentConnectionsAreEvictedAndAdmittedOnesAreNot` | A read with a deadline of 1 ms does not read if its thread is preempted first | It waits for the end of the stream |
 | All tests of the API, the commands and the client | Their writers drew from `crypto/rand` | Seeded |
 
 The tests of concurrent calls in ten packages passed 5 to 60 repetitions each on saturated cores. The three tests of heap size or allocations are not parallel.
@@ -75,9 +76,9 @@ The lockstep clusters, the count-leak model, the peeling and the uniformity test
 
 | Test | False alarm in one CI run | Missed planted leak |
 | --- | --- | --- |
-| `TestWire`, three analyses | At most 3 in 10,000, by Hoeffding's inequality for any noise | It adds trials up to 200. It needed 11, the fewest that can show a leak |
+| `TestWire`, three analyses | At most 3 in 10,000, by Hoeffding's inequality for any noise | It adds trials up to 200. It needed 11, the fewest that can show a leak, and once with stops 12 |
 | `TestMachineLink` | At most 1 in 10,000 | It adds pairs up to 1,000, and needed 60 |
-| `meridian leakcheck` on a planted delay | None | It doubles its rounds up to 1,280, and needed 80 |
+| `meridian leakcheck` on a planted delay | None | It doubles its rounds up to 1,280, and needed 80, or twice with stops 160 |
 | The checker's rules `padding` and `traffic`, three histories | About 1 in 1,000,000: a few hundred tails of 1e-9 | Planted in seeded unit tests |
 
 The sum is below 0.05%. In `TestWire` the planted delay showed in all 33 pairs of each transport. If it showed in only 72%, the 600 pairs of 200 trials would still miss it less than once in a million.
@@ -89,11 +90,16 @@ The runs had three or four cores of their own, on a machine at a load average of
 
 | Test | Before: failures of runs | After | Of those, with stops |
 | --- | --- | --- | --- |
-| `TestPromisesHoldUnderFaults` | 1 of 6 | 0 of 7 | 3 |
-| `TestOnlyTheTimeOfOutagesIsHeld` | 1 of 3 | 0 of 12 | 3 |
-| `TestWire` | 0 of 1, and 1 of 4 in earlier CI runs | 0 of 6 | 3 |
+| `TestPromisesHoldUnderFaults` | 1 of 6 | 0 of 9 | 4 |
+| `TestOnlyTheTimeOfOutagesIsHeld` | 1 of 3 | 0 of 14 | 4 |
+| `TestWire` | 0 of 1, and 1 of 4 in earlier CI runs | 0 of 7 | 4 |
 
-These counts bound the failure rate only to about 1 in 5. The evidence for a lower one is the margins and the reading.
+With stops, the hold test once lacked a barred block and repeated with longer rounds, as designed. These counts bound each failure rate only to between 1 in 3 and 1 in 5. The evidence for a lower one is the margins and the reading.
+
+## Review
+
+A model that wrote none of these changes accepted all but the cause for failovers, which it found wider than needed: a change at any server excuses every member. The figures above are its cost.
+It had accepted the first treatment of the 503. The second one, which is stricter, and the last unit test have had no such review.
 
 ## Left
 
