@@ -99,7 +99,7 @@ type Elector struct {
 	faultMonitor
 	noiseMonitor
 	nomination protocol.Nomination
-	// hasDecided is true once this process has seen a candidate decided. Until then no aggregator is the incumbent.
+	// hasDecided is true once this process has seen a candidate decided, or joined a running group. Until then no aggregator is the incumbent.
 	hasDecided bool
 	// stopTime is 0, or the monotonic time of the first BeginStop.
 	stopTime time.Duration
@@ -160,6 +160,10 @@ func (e *Elector) CastVotes() {
 // updateNomination keeps the incumbent while no replica has more of a majority's trust.
 func (e *Elector) updateNomination() {
 	d, group := e.detector, e.detector.identity.Self.Group
+	if _, isNominated := d.findNominee(group, distantRound); isNominated && e.nomination.FirstRound == 0 && d.ownStatus.Height > 0 {
+		// This process has joined a running group. Its vote for another replica could split the majority.
+		e.hasDecided = true
+	}
 	nominee, isFound := d.findFirstTrusted(group)
 	if incumbent, _ := d.GetAggregator(group, distantRound); e.hasDecided && d.countTrust(incumbent) >= d.countTrust(nominee) {
 		nominee = incumbent
