@@ -127,7 +127,12 @@ func (w *Worker) computeRequest(number uint64, r *round) admission.Request {
 	}
 	r.listTime = now
 	delay := max(now.Sub(configuration.RoundStart(number))+pipeline, r.deliveryDelay-usualDeliveryDelay)
-	return w.schedule.ComputeRequest(configuration.Parameters.RoundDuration, number, delay, hasQueues)
+	request := w.schedule.ComputeRequest(configuration.Parameters.RoundDuration, number, delay, hasQueues)
+	if !w.pace.hasBacklog && !w.pace.isSaturated && !w.schedule.IsPaced() {
+		// A slow path between the servers may end at once, and the ledger then idles until the named round. If it lasts, the next lists ask for more.
+		request.LeadRounds = min(request.LeadRounds, uint8(admission.GetWindow(configuration.Parameters.RoundDuration))+1)
+	}
+	return request
 }
 
 // recordBlockTiming follows the extension of the schedule by header. The caller holds the mutex.

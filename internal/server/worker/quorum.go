@@ -32,7 +32,9 @@ func (w *Worker) getMaxSilence(r *round) time.Duration {
 	if w.isLinkFull() {
 		silence = max(silence, parameters.RoundDuration*5/4) // a member repairs lost datagrams once a round
 	}
-	if !r.hasQuorum && w.IsOverloaded() {
+	// Among few members, those without any part have more likely changed their worker, if the others are complete and nothing queues.
+	hasDepartures := len(w.submitters) < minQueueMemberCount && !w.hasQueues() && r.arrivedCount > 0 && r.arrivedCount == len(r.members)
+	if !r.hasQuorum && w.IsOverloaded() && !hasDepartures {
 		silence = max(silence, maxOverloadSilence)
 	}
 	return silence
