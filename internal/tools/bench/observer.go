@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"time"
@@ -75,7 +76,9 @@ func (o *observer) waitUntilDrained(ctx context.Context) error {
 			o.finalHeight++
 			o.arrivalOffsets = append(o.arrivalOffsets, time.Since(o.workload.startTime))
 			block, err := blocks.ReadBlock(o.finalHeight)
-			if err != nil {
+			if errors.Is(err, store.ErrPruned) {
+				continue // Its entries count as unsaved here, so this process stays until the run stalls.
+			} else if err != nil {
 				return fmt.Errorf("read block %d: %w", o.finalHeight, err)
 			}
 			o.logBlock(&block.Header, len(progress.unsaved))

@@ -16,8 +16,9 @@ import (
 )
 
 // observerRetainBlocks is the retention of a process's first member, whose store
-// the observer reads. It leaves room for a catch-up of many blocks at once.
-const observerRetainBlocks = 256
+// the observer reads. It leaves room for a catch-up of many blocks at once. If each member has a
+// process, all of a machine's members keep that many: 24 MB each at the world load.
+const observerRetainBlocks = 64
 
 // swarmRun is the part of a run that one process of members performs.
 type swarmRun struct {
