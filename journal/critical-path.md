@@ -78,6 +78,28 @@ loses six rounds instead of two, but then none, where it used to lose two in 66.
 | A server's datagram session makes up for late timers, by up to 8 ms | It had lost each delay, and so missed the rate that its worker had booked. With timers 3 ms late, 683 KB take 48 ms instead of 80 in `TestServerKeepsItsRateDespiteLateTimers`. That 62% matches the slow start of the fan-out, which cost about 60 ms |
 | The content leaves before the consensus state is synced | One sync, about 2 ms; not measured |
 
+## On the machines
+
+One run of 120 s at commit bc429c06, which also elects aggregators on quiet hosts. A replica and a worker of each group were killed at 60 s. Unlike before, the 100 busiest authors posted sealed records from machines of their own.
+
+**The run is unchecked.** The other members wrote no results, most likely because the benchmark kept 256 blocks for each and filled their disks. The latencies are what the 104 real members reported, for 53% of the load.
+
+| Median over the rounds, ms | The run before | Predicted | Until 25 s | 80 to 90 s |
+| --- | ---: | --- | ---: | ---: |
+| Last list | 212 | 100 to 130 | 108 | 114 to 136 |
+| Audit; selection; the group's table | 279; 355; not timed | | 131; 161; 201 | 179 to 219; 255 to 282; about 500 |
+| Candidate | 469 | 260 to 320 | 232 | 540 to 600 |
+| Certificate | 581 | | 300 | 860 |
+
+| Seconds | p50 | p90 | p99 | p99 near; far; the busiest author |
+| --- | ---: | ---: | ---: | --- |
+| Until 55 s, without a void round | 1.10 | 1.39 | **1.92** | 1.82; 1.98; 1.42 |
+| Afterwards, with 59 records unsaved at the end | 1.63 | 18 | **42** | The busiest author had 3.1 |
+
+We had predicted 2.5 to 3.2 s with the failures, and had counted only the killed workers. Ejections left two groups with 22 or 23 serving workers before the failure, and 20 to 22 after it.
+At 920 Mbit/s the fan-out needs 22.1. The links stayed at that rate, and no round was left out. Replicas then sent up to 600 Mbit/s instead of 110, presumably to members that had missed blocks, and the slices came late.
+Half of the authors waited over 5 s at some time, mostly for their node to accept a record. That began at 65 s, and by our estimate the disks filled at 110 s.
+
 ## Not built
 
 | Idea | Why not |
@@ -95,10 +117,11 @@ loses six rounds instead of two, but then none, where it used to lose two in 66.
 
 ## What stands in the way
 
-1. **A worker that stalls between its list and its table voids the round.** That happened once or twice a minute, and once is more than the p99 allows. The cure is a second audit without that worker,
+1. **Ejections ignore the links' capacity.** A group of 25 can spare two workers. A live one should stay while the others cannot carry its members, and a group that is short anyway should leave out rounds.
+2. **A worker that stalls between its list and its table voids the round.** That happened once or twice a minute before these changes, and once is more than the p99 allows. The cure is a second audit without that worker,
    in the same round and before any sum has left a group. It needs a spare preparation of the decoys, a second sum from every worker, and a review: the two sums differ by few members.
-2. **The fan-out takes 430 of 500 ms,** and a near member's entry must be ready about 130 ms before its round. With a candidate at 250 ms, that gives near members a p99 of about 1.35 s on perfect hosts.
-3. **The hosts of the members.** No server can help an author whose machine stops.
+3. **The fan-out takes 430 of 500 ms,** and a near member's entry must be ready about 130 ms before its round. With a candidate at 250 ms, that gives near members a p99 of about 1.35 s on perfect hosts.
+4. **The hosts of the members.** No server can help an author whose machine stops.
 
 At 400 entries a second, `Derive` gives rounds of 250 ms, K = 376, 24 writes and 512 cells a projection, so a share has twice the cells and comes twice as often. 1,000 such members and their servers
-kept 24 of one machine's 32 threads busy, and none of six runs ended within 80 s. We did not find out in which step they stopped.
+kept 24 of one machine's 32 threads busy, and none of six runs ended within 80 s. We did not find out in which step they stopped; 30 members do run.
