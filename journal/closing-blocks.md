@@ -40,7 +40,7 @@ with 15 s and the p96, which counts as many entries as the p99 of a minute. The 
 | One or all freeze for 0.9 s in 3.3 | 2.5, 2.7 | 2.3 to 3.0 | 10 |
 
 The rows are from different commits, and the disks' include a [faster ejection](noisy-hosts.md#slow-servers-that-were-ejected-late). Closing alone took one slow disk from 4.8 to 2.6 s in one phase, together with the change of worker between parts.
-For the partitions the gain is not shown: the earlier figures have one phase, and they are within the new range. A scenario shows that the writer retries in r + 1 after an exit, a freeze and a partition.
+[On separate machines](noisy-hosts.md#on-separate-machines), the p99 after killing all aggregators did not improve. For the partitions the gain is not shown either: the earlier figures have one phase, and they are within the new range. A scenario shows that the writer retries in r + 1 after an exit, a freeze and a partition.
 
 ## Wrong guesses
 

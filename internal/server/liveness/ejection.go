@@ -210,7 +210,8 @@ func (m *healthMonitor) measureServers(isRoundOverdue bool) {
 			}
 		default:
 			r.excess = max(0, r.excess+computeSample(delay, status.Lag)-allowance)
-			if now < r.getProbationEnd() && r.isConfirmed && r.noise > 2*typicalNoise+probationNoise && !isSaturated {
+			// In a small group, the other links' additional load costs every member more than the noise does.
+			if now < r.getProbationEnd() && r.isConfirmed && r.noise > 2*typicalNoise+probationNoise && !isSaturated && m.countSpareServers() > 1 {
 				r.noisyTime = now
 			}
 			if isBlocked || r.excess >= spareFactor*excessLimit || r.excess >= excessLimit && (hasSpare || now < r.getProbationEnd()) {

@@ -34,11 +34,14 @@ type testNetwork struct {
 }
 
 // newTestNetwork returns a network in which replica 0 of each group has had a candidate decided.
-func newTestNetwork() *testNetwork {
-	fixture := ledgertest.New(ledgertest.Options{ReplicaCount: 5})
+func newTestNetwork() *testNetwork { return newTestNetworkWithWorkers(0) }
+
+// newTestNetworkWithWorkers adds workerCount stand-alone workers to each group, as replicas without votes.
+func newTestNetworkWithWorkers(workerCount int) *testNetwork {
+	fixture := ledgertest.New(ledgertest.Options{ReplicaCount: 5, WorkerCount: workerCount})
 	n := &testNetwork{configuration: fixture.Genesis.Configuration}
 	n.host = &nodetest.Host{StartTime: n.configuration.StartTime, Elapsed: time.Minute}
-	for index, id := range n.configuration.ListReplicas() {
+	for index, id := range slices.Concat(n.configuration.ListServers(0), n.configuration.ListServers(1), n.configuration.ListServers(2)) {
 		detector := NewDetector(n.host, clock.New(n.host), uint64(1+index))
 		detector.Configure(protocol.FindIdentity(fixture.Genesis.Tip(), fixture.ServerKeys[id.Group][id.Index:][:1]))
 		n.replicas = append(n.replicas, &testReplica{Elector: NewElector(detector), id: id, key: ledger.GetPublicKey(fixture.GetServerKey(id))})
@@ -78,7 +81,9 @@ func (n *testNetwork) stepReplica(r *testReplica) {
 	missingGroups := r.detector.GetGroupsWithoutQuorum()
 	r.detector.SetStatus(protocol.ServerStatus{IsReady: missingGroups == 0, GroupsWithoutQuorum: missingGroups, Lag: r.lag, ListDelay: r.listDelay})
 	r.detector.SetLoad(r.load)
-	r.CastVotes()
+	if n.configuration.IsReplica(r.id) {
+		r.CastVotes()
+	}
 	for _, deliver := range r.inbox {
 		deliver()
 	}
@@ -212,22 +217,19 @@ func TestQuietReplicaSucceedsAnAggregatorThatHasExited(t *testing.T) {
 	testutil.RequireEqual(t, "aggregator before the failure timeout", n.getAggregator(distantRound), 3)
 }
 
-func TestEjectedServerReturnsOnlyFromAQuietHost(t *testing.T) {
-	n := newTestNetwork()
-	noisy := n.getReplica(0, 3)
-	noisy.lag, noisy.load.StolenPercent = time.Second, 60
-	n.runFor(time.Second)
-	noisy.lag = 0
-	n.runFor(2 * minProbation)
-	testutil.RequireEqual(t, "IsEjected on a noisy host", n.getObserver().IsEjected(noisy.id), true)
-	slow := n.getReplica(0, 4)
-	slow.lag = time.Second
-	n.runFor(time.Second)
-	slow.lag = 0
-	testutil.RequireEqual(t, "IsEjected of a slow server beside it", n.getObserver().IsEjected(slow.id), true)
-	noisy.load.StolenPercent = 0
-	n.runFor(minProbation + 2*noiseDuration)
-	testutil.RequireEqual(t, "IsEjected on a quiet host", n.getObserver().IsEjected(noisy.id), false)
+func TestOnlyALargeGroupKeepsAServerOnANoisyHostEjected(t *testing.T) {
+	for workerCount, expected := range map[int]bool{0: false, 3: true} {
+		n := newTestNetworkWithWorkers(workerCount)
+		noisy := n.getReplica(0, 3)
+		noisy.lag, noisy.load.StolenPercent = time.Second, 60
+		n.runFor(time.Second)
+		noisy.lag = 0
+		n.runFor(minProbation + noiseDuration)
+		testutil.RequireEqual(t, fmt.Sprintf("IsEjected on a noisy host beside %d workers", workerCount), n.getObserver().IsEjected(noisy.id), expected)
+		noisy.load.StolenPercent = 0
+		n.runFor(minProbation + 2*noiseDuration)
+		testutil.RequireEqual(t, "IsEjected on a quiet host", n.getObserver().IsEjected(noisy.id), false)
+	}
 }
 
 func TestOnlyLastingSaturationShortensAProbation(t *testing.T) {

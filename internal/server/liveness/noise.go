@@ -16,7 +16,7 @@ const (
 	incumbentNoise, successorNoise = 15, 6
 	// minTermDuration is the least time from a change of aggregator to a handover because of noise.
 	minTermDuration = time.Minute
-	// An ejected server does not return while its mean exceeds twice the group's median by probationNoise.
+	// An ejected server of a large group does not return while its mean exceeds twice the group's median by probationNoise.
 	probationNoise = 20
 )
 
