@@ -62,12 +62,26 @@ An overloaded replica now repeats one only after a connection was replaced. Six 
 
 The last column also lowers the need, of which the fault is a share. The targets of 8 and 20 s are still missed: a list cannot tell a pipeline of 4 s from a stall, so headers name rounds that have passed.
 
+## Starved processors
+
+`test/overload/run` with 1,800 members and a load of 50 s, alternating on 32 EPYC threads. The three shares ran side by side on ten threads each. The script rounds to whole cores, and a run was ended after 105 s.
+
+| Share of the need | p99 at 96963fdf, s | At bc429c06, s | Void rounds, before and after |
+| --- | --- | --- | --- |
+| 85% | 7.0, 29, 3.2 | 19, 7.6, 15 | 1, 8, 1; 10, 1, 7 |
+| 60% | 18, 29, 14 | unfinished, 22, 36 | 1, 1, 2; unknown, 0, 3 |
+| 30% | unfinished twice, 49 | unfinished three times | |
+
+Both miss the targets, and **the later build may be worse**, although the ranges overlap and it has many other changes. The simulator, whose members never starve, improved instead.
+One suspect is untraced: starved processes also acknowledge and send late, so the meter takes them for a full link, and its request assumes a pipeline of 1.5 s where the window would use the measured one.
+
 ## Wrong guesses
 
 - **A stop without a gap** is worse than none. A worker that had stopped its members measured nothing, its header named the rounds that they had left out, and no block came for 12 s.
 - **A link that keeps up has recovered.** It may only keep up with a probe that a bad estimate has slowed. The ledger then returned to every round, and had a second onset.
 - **Short delays show a free link.** The stall window keeps them short on any link. A unit test with a mock link found that.
 - **A slow content shows a slow link.** A large stripe takes several round trips anywhere, which is half of a round of 500 ms. An overload now starts only at a load of 1.25, without the fastest sample's delay.
+- **An overload lasts from its first sign to its last.** Two brief faults, or the wait for a paced header's rounds, then counted as one, and rounds resumed after 8.8 s. Only the time with signs counts now.
 - **Fallback rounds by the measured load.** Workers at 2.1 and 2.5 asked for different multiples, and divided the members.
 - **BBR starves the servers' connections after loss.** `ss` showed no such state. The idle seconds were waits for far members.
 
