@@ -179,12 +179,48 @@ One run of 120 s with the loss in its middle answers both, on the machines of th
 
 The machines of the first question then repeat the slow and the killed aggregators. Four more hosts run [a member on three machines](replicated-member.md) in that ledger, because only separate hosts can lose power one at a time.
 
+In all these runs the 100 busiest authors, instead of ten, posted sealed records, and had three or five machines to themselves. That removes their competition with 79 or 199 other members, so part of any gain is the setup's.
+
+### The Compact load
+
+Commit e311a802, one run each. Hosts took up to 0.5, 1.0 and 1.3 cores of a server, and about 4 of some members' machine. Every entry was saved, once and in order.
+
+| | No fault, 120 s | All three aggregators killed at 20 of 60 s | One aggregator's link at 300 Mbit/s from 27 to 56 s; the first 60 of 90 s |
+| --- | --- | --- | --- |
+| p50; p99, s | 1.37; **2.19** | 1.58; 5.38 | 1.59; 6.54 |
+| p99 before these changes | 2.06 and 5.44 | 5.03 | 5.93 |
+| p99 near; far; the busiest author | 2.18; 2.22; 2.12 | 5.21; 6.23; 6.73 | 6.76; 6.37; 5.64 |
+| 90% have combined; certified; the block, ms | 174; 228; 928 | 207; 295; 1,020 | 301; 405; 1,127 |
+| Void rounds; changes of worker | 0; 1,606 | 1; 9,436 | 2; 5,695 |
+
+**The changes gained nothing under either fault.** Killing the aggregators left at most 1.6 s between blocks, but the 12 remaining links had no room for the members that had missed one. The slowest 1% spent 2.6 s on delivery and 1.5 s waiting
+for their node to accept the record. The third run's load began only 25 s after its members, so it may include part of their start.
+
+The first run is within 1.45 times its limit of 1.51 s near and 1.73 s far:
+
+| Phase, ms | Half | 90% | Last | Computing, sending, stolen, waiting, % | Why the last was last |
+| --- | ---: | ---: | ---: | --- | --- |
+| Collect | 84 | 202 | 204 | 12, 17, 4, 68 | An ejected replica, for which nobody waited |
+| Audit | 129 | 132 | 132 | 10, 15, 5, 70 | It started late |
+| Select, reduce and combine | 172 | 174 | 174 | 9, 15, 4, 71 | The same |
+| Order, decrypt, certify | 223 | 228 | 238 | 28 to 30, 22 to 28, 6, 38 to 42 | The same, and stolen time |
+| Deliver | 652 | 928 | 1,445 | 16, 28, 4, 52 | One members' machine's stolen time, in 67 of 120 rounds |
+
+It is slower than the best earlier run because two of the 15 servers stayed ejected for their noisy hosts. In a group of five that adds a quarter to the others' fan-out, so the rule now applies only from eight servers. That is not measured.
+[The member on three machines](replicated-member.md) passed its check in the third run, and had no verdict in the first.
+
+### The world load
+
+Commit bc429c06. **We lost the results of all but 104 members,** and with them the check against the ledger. Even the files that our script writes were empty on their machines, so the disks were full: 80 processes that each keep 256 blocks
+need about 8 GB. A run of 45 s had stayed below that, and we had not calculated it for 120 s. The benchmark now keeps 64 blocks. We did not repeat the run, because its second half showed a fault to fix first.
+
+[The critical path](critical-path.md#on-the-machines) has what the servers and the 104 members recorded. Until the failure the candidate came at 232 ms instead of 469, and the sealed records' p99 was 1.92 s instead of 3.86.
+After it, their p99 was 42 s.
+
 ## What stands in the way
 
-1. **The links.** Three quarters of a healthy round is the fan-out at the link rate. With one server of a group lost, the others are 90% full, rounds overlap, and every server message queues.
-   That is why both faults raise the median too.
-2. **The busiest author's missed rounds.** In the second run its machine lost 2.9 cores, and it made 56 of the slowest 71 entries. It posts 4.3 records a second and has 8 writes, so a backlog of three rounds takes four more to drain.
-   Without that author the p99 was 3.5 s.
-3. **Ejections without a fault.** The second run had three: two while the members started, and one during the load. A capped server was also readmitted once while it was still capped.
-4. **At the world load, the slowest machine.** Half of the workers have collected at 42 ms, but the candidate comes at 469 ms. Every round waits for the slowest of 75 workers twice, and the election kept the
-   noisiest server as an aggregator. A round thus outlasts its 500 ms, and the slowest 1% of the entries wait 2.6 s for the round that saves them.
+1. **The links have no spare capacity.** The fan-out takes three quarters of a Compact round and six sevenths of a world round. After a failure the remaining links are full, and members that miss a block cannot fetch it.
+   They then delay new records. Both runs with killed servers show it.
+2. **A small shortage leaves out no round.** With 20 to 22 workers of the 22.1 that it needs, the world run kept its full rate of rounds, and members fell behind instead.
+3. **Ejections ignore that capacity.** They had used up the spare workers before the failure.
+4. **The hosts.** An author's machine that stops for a few rounds makes 1% of all entries slow, and so does one void round a minute.
