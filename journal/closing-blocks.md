@@ -42,6 +42,8 @@ with 15 s and the p96, which counts as many entries as the p99 of a minute. The 
 The rows are from different commits, and the disks' include a [faster ejection](noisy-hosts.md#slow-servers-that-were-ejected-late). Closing alone took one slow disk from 4.8 to 2.6 s in one phase, together with the change of worker between parts.
 [On separate machines](noisy-hosts.md#on-separate-machines), the p99 after killing all aggregators did not improve. For the partitions the gain is not shown either: the earlier figures have one phase, and they are within the new range. A scenario shows that the writer retries in r + 1 after an exit, a freeze and a partition.
 
+With seed 0 at the end, 14 of the 27 cases meet the target of 3.14 s, against 15 before in another phase. The worst has 4.6 s instead of 8.9. The 13 others are an expected failure with an upper limit.
+
 ## Wrong guesses
 
 - **Closing can only help.** It raised a freeze of 0.9 s to 3.6 and 4.2 s. A block that is 0.9 s late costs everybody 0.9 s, but a retry costs distant members 2 s, and the change of keys cost them the next round too. Hence the third row above.
