@@ -96,9 +96,43 @@ One run of 120 s at commit bc429c06, which also elects aggregators on quiet host
 | Until 55 s, without a void round | 1.10 | 1.39 | **1.92** | 1.82; 1.98; 1.42 |
 | Afterwards, with 59 records unsaved at the end | 1.63 | 18 | **42** | The busiest author had 3.1 |
 
+The phases in ms from the round's start, as medians over the rounds, with the time of the servers' machines. No member timed its blocks, so delivery is missing.
+
+| Until 55 s: 109 rounds | Half | 90% | Last | Computing, sending, stolen, waiting, % | Out, Mbit/s | Why the last was last, in rounds |
+| --- | ---: | ---: | ---: | --- | ---: | --- |
+| Collect | 40 | 89 | 109 | 12, 23, 5, 60 | 903 | Waiting 56, mostly one worker; stolen time 41 |
+| Audit | 132 | 139 | 139 | 14, 25, 6, 55 | 900 | Waiting 72; late start 28 |
+| Workers send their tables | 132 | 141 | 164 | 15, 28, 6, 52 | 982 | Late start 47; stolen time 32 |
+| Select | 174 | 177 | 177 | 13, 25, 6, 56 | 822 | Late start 102 |
+| The group has its table | 196 | 214 | 214 | 13, 24, 5, 58 | 693 | Waiting 70; late start 34 |
+| Combine | 242 | 245 | 245 | 13, 23, 5, 58 | 572 | Late start 73; waiting 34 |
+| Workers have the content | 266 | 277 | 300 | 15, 24, 6, 56 | 463 | Late start 47; stolen time 30 |
+| Order | 282 | 290 | 292 | 18, 23, 5, 53 | 347 | Waiting 46; late start 32 |
+| Decrypt and certify | 308 | 314 | 321 | 17 to 20, 23, 5, 52 to 55 | 327 | Stolen time 42, in decryption |
+| Release | 314 | 325 | 349 | 17, 25, 4, 54 | 333 | Stolen time 42; late start 41 |
+
+| From 65 to 105 s: 80 rounds | Half | 90% | Last | Computing, sending, stolen, waiting, % | Out, Mbit/s | Why the last was last, in rounds |
+| --- | ---: | ---: | ---: | --- | ---: | --- |
+| Collect | 81 | 98 | 120 | 16, 26, 6, 52 | 763 | Stolen time 40; waiting 22 |
+| Audit | 185 | 192 | 192 | 16, 27, 6, 50 | 732 | Run queue 38; late start 30 |
+| Workers send their tables | 185 | 203 | 220 | 17, 28, 6, 50 | 811 | Run queue 36; late start 27 |
+| Select | 247 | 256 | 256 | 15, 26, 6, 52 | 699 | Late start 48; run queue 22 |
+| The group has its table | 288 | 380 | 380 | 16, 27, 6, 51 | 748 | Run queue 36; waiting 22 |
+| Combine | 429 | 442 | 442 | 15, 26, 6, 53 | 728 | Late start 50; run queue 17 |
+| Workers have the content | 483 | 524 | 615 | 17, 27, 6, 50 | 681 | Run queue 22; late start 18 |
+| Order | 523 | 545 | 614 | 18, 26, 6, 51 | 574 | Stolen time 38; late start 34 |
+| Decrypt and certify | 587 | 617 | 739 | 18, 27, 6, 49 to 50 | 630 | Late start 42 and stolen time 35, in decryption |
+| Release | 603 | 637 | 783 | 18, 29, 6, 48 | 762 | Late start 36; run queue 15 |
+
 We had predicted 2.5 to 3.2 s with the failures, and had counted only the killed workers. Ejections left two groups with 22 or 23 serving workers before the failure, and 20 to 22 after it.
 At 920 Mbit/s the fan-out needs 22.1. The links stayed at that rate, and no round was left out. Replicas then sent up to 600 Mbit/s instead of 110, presumably to members that had missed blocks, and the slices came late.
 Half of the authors waited over 5 s at some time, mostly for their node to accept a record. That began at 65 s, and by our estimate the disks filled at 110 s.
+
+**Refusals made 42 s of a lag of a few seconds.** Of the 1,418 saved records that took over 5 s after the failure, 1,149 spent most of that time before their node accepted them. From its acceptance, a record after 55 s took
+1.6 s at the median and 6.6 s at the 99th percentile. A node that lacks more than two blocks answers 503, because it cannot show that its roster is current. One author stayed that far behind for 38 s, although it could write.
+
+The code shows why a member can stay behind, though no trace does. A resent block, and every block for a member at its third worker or at another group's, is surplus and gets only the link time that is left. After a second timeout, a member takes
+its blocks from another group for 64 rounds, which is 32 s. A worker keeps surplus stripes for 8 rounds and sends the oldest first, even if the member has fetched that block from a replica meanwhile.
 
 ## Not built
 
