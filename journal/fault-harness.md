@@ -45,3 +45,20 @@ with a one-way partition of a group that lasted 12.8 s. Fault events now carry t
 **Backlog.** The busiest member offers 6.7 entries a second, so a quarter of void rounds leaves it about 800 behind.
 They drained at the full allowance of 8 a round, within 99 to 128 s of the last fault. One member with an old disk
 took 212 s, which is consistent with the documented pacing after 30 missed blocks.
+
+## Causes of a failover
+
+The proxies declare the intervals in which a member was undisturbed: it was not paused, and none of its connections opened, closed, was
+impaired, or left an upload unanswered for 85% of a round. In such an interval a failover is a violation, unless one of the member's eight
+previous submissions was not accepted, or a server has changed its ejections in the last two rounds. `undisturbed_round_count` counts the rounds that had to be exact. Rounds under 1 s are too short for this observation. `test/wire` checks the packets themselves.
+
+## Exemptions and vacuous passes
+
+A list may lack only what a lost outbox alone identified. An outbox may also lack saved records while its archive is closed, or while it is cut off after a lost disk.
+A closed archive needs a fault of that node, and the last list may have neither omission.
+
+A disk fault exempts a member from `failure` only if it starts during the fault. An exemption lasts until the node's first start after the fault.
+
+A case of `unheld` is a backlog whose release at full speed would violate it. If void rounds leave the release rule's test without cases, it adds a cluster with rounds
+twice as long, up to 1 s, and then fails. A violation in any of its clusters fails it.
+Its rounds last 125 ms, or longer if fewer than six processors are available beside other load.

@@ -47,3 +47,9 @@ that phase every time. A last page with elements therefore also waits for the bl
 
 With a record in every round on a local cluster, 16 lists ended after 2 to 4 requests and 1.3 to 3.2 s. If blocks take longer than a round to reach the node, one is
 always in flight, and such a client must pass `stale=true` after its first page. Servers would have to state when each block was certified to remove that limit.
+
+## Which reads wait
+
+Claims of absence, last pages, counts, backward pages, outbox lists with `state=saved` or `since` or on a node that does not write, the roster and the refusal of an unknown name wait.
+Saved records and full forward pages do not, unless an outbox page follows an unsaved submission, ends after the latest block or has a count.
+The wait lasts at least until the block of the node's next submission: 1.1 s on average in 60 searches on a loaded machine with one-second rounds.

@@ -69,3 +69,16 @@ takes 1.5 µs instead of 0.6 µs in ASCII, and 35 µs instead of 19 µs in Chine
 
 A new version of the text index used to discard the whole index, during which every read failed. Now only the segments are rebuilt,
 8 in each step of the scan: 27 s for a million records, with a peak of 32 MB. The first search during that time took 7.2 s.
+
+## When `lost_outbox` is reported
+
+The node reports `lost_outbox` for the blocks before its start in these cases.
+
+- The outbox comes from `meridian store restore`, is a copy of the files, or has lost transactions.
+- Those blocks hold a sealed record of its own that the outbox lacks.
+- The outbox is empty, and every member took part in one of those rounds, or the member has been active for 3,600 rounds.
+- The outbox is missing, and `sent` has records.
+- At the upgrade from the second or third release, `sent` has a record that the outbox lacks.
+- The outbox and `sent` are empty, and any member has saved a public entry since this one's activation, or a checkpoint skips blocks after an active member's admission. A late first start also gives that.
+
+It reports later blocks too if they hold such a sealed record. A report then grows while another node with its key runs.

@@ -45,3 +45,8 @@ A record has up to 87,384 characters in base64, and an Excel cell 32,767. Contin
 sorting, so the rest goes into ten columns at the end of the row, which are usually empty. In LibreOffice, an export of 11
 records with formulas, long numbers and 64 KiB bodies had no formula cell, and was saved again with every body unchanged. Excel
 was not available.
+
+## The readings that `submit` tries
+
+To recognize an earlier run, `submit` tries the choices that the current flags make, `--quotes`, `--envelope`, the first line as the header, and all or no repetitions of the header.
+Of the doubtful rows it tries all, none, every mix of the last four, and those that the third release omits.

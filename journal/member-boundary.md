@@ -28,3 +28,21 @@ private code, and code that does I/O cannot omit it. A computation of over a mil
 Workers prefer the process that submitted first. A new process starts with a probe: otherwise its first share can arrive before the
 older process's share of that round, and win. It stands down only if two groups report it, so one group can cause an alarm and no
 silence. It resumes an attempt window and four rounds after the last report, when the other process's attempts are resolved.
+
+## What the two processes share
+
+| What they share | Writer | Code |
+| --- | --- | --- |
+| The round's attempts. One atomic word decides whether they are sent or withdrawn | Private | `member/mailbox/slot.go` |
+| The height up to which blocks may be pruned | Private | `member/split.go` |
+| Snapshots of the public state. They hold times, so those of a frozen process confirm no read | Public | `member/public/snapshot.go`, `follower.go` |
+| Among [several machines](../docs/machines.md), queues of datagrams, which the link sends at its own instants | Both | `member/machines/queue.go` |
+| The pauses of the gate, and a signal for each change | Public | `daemon/gate.go`, `ipc` |
+| The API tokens and the TLS certificate that are in effect | Public at the start, then private | `daemon/shared_secrets_linux.go` |
+| The files of the ledger copy. The private process keeps their entry index | Public | `storage/store/follower.go` |
+
+All but the files are in shared memory. A restarted private process gets the settings and keys that the node read at its start,
+inherits the listening socket of the API, and passes a new [start-up barrier](../docs/protocol.md#start-up-barrier).
+
+Each part of the writer has one job. `intake` accepts submissions, `sender` packs them, makes attempts and follows the chain, `decider` cancels,
+fails or resumes those that must not be sent yet, and `lister` lists them. Only `tracker` answers what became of a submission.

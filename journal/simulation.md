@@ -268,3 +268,10 @@ An unrelated fix moved the random draws of 701858, which then passed. With its s
 `TestKnownIssueRoundsResumeLateAfterAnOutageWithEmptyDisks` therefore searches those variants. We did not trace whether they share the cause above.
 
 Seeds 710000 to 710749 passed after the fix of the [moving partition](bugs/moving-partition.md).
+
+## Other ranges
+
+Longer runs at 2aeb1db found no safety violation, and `TestSeedsThatFailedEarlier` keeps the seeds that missed a limit in them.
+Seeds 720000 to 720699 at decb220 found none either. Together with the range above, three seeds resumed late, after 5.1 to 5.4 s.
+
+With [sealed records](record-checks.md), the odd seeds 3001 to 3399 found no violation at 9777c90, apart from a false alarm. One was stopped after 60 s.

@@ -110,7 +110,7 @@ separately. Private work pauses around maintenance, which starts dials and close
 connections close without waiting for the private half.
 
 One long run on the resulting code (1e23a65) gave 0.495 [0.479, 0.513] for one core and 0.497 [0.494, 0.501] overall;
-[docs/leakcheck.md](../docs/leakcheck.md#results) has every scenario. With `send_window` 0 the writes cannot be spread, and one core
+[a later run](#the-long-form-at-98cd4fc) has every scenario. With `send_window` 0 the writes cannot be spread, and one core
 still gave 0.539 [0.524, 0.554], with the second gap as its strongest feature.
 
 Peak resident memory with a roster of 6,000 and 10,000 queued entries was 33,692 KiB while filling and 32,880 KiB after a restart.
@@ -180,3 +180,42 @@ and three quantiles. The largest of about 150 scores was 2.6 standard errors, fo
 The twelve earlier runs had the size of the first row's. Their mean thus has a standard error of 0.005, and includes the 0.534 that drew attention to the
 scenario. Without it the mean is 0.509, or 1.7 standard errors. The wrong guess was to trust each run's bootstrap interval, which ignores the variance of the fitted model.
 A busy host can hide an effect that a quiet one shows, so this does not prove that there is none.
+
+## The long form at 98cd4fc
+
+The long form passed at commit 98cd4fc, with 48 members on 8 cores of a busy machine. It detected no leak with the default settings. These are its scenarios:
+
+| Scenario | The active member | Both members |
+| --- | --- | --- |
+| Steady | Posts two entries a round on average | |
+| Batch | Posts batches of 500, a tenth of them sealed records | |
+| Collision | Posts 8 entries a round into a table of 3 × 16 cells | |
+| Full outbox | Keeps posting after status 429 | Small `max_queued_entries` |
+| Restart | Has a backlog | Are killed and restarted |
+| Catch-up | Posts batches | Stay down for at least nine rounds and 16 KiB of entries, and then fetch the gap |
+| Long gap | None. In a test of its own, one member's disk stalls for 5 s | Fetch 2,000 blocks |
+| Search | Searches its records and outbox continuously | |
+| One core | Serves two clients that post batches continuously | Are pinned, with `GOMAXPROCS=1` |
+| Failover, pause | Runs one of the workloads above | Lose one or two replicas of a group |
+
+| Scenario | Member-rounds | AUC per round | Per trial | Per member |
+| --- | --- | --- | --- | --- |
+| **All** | 110,112 | 0.499 [0.495, 0.504] | 0.490 | 0.493 [0.436, 0.556] |
+| Steady | 12,072 | 0.510 [0.499, 0.521] | 0.539 | 0.546 [0.460, 0.629] |
+| Batch | 12,912 | 0.498 [0.487, 0.509] | 0.506 | 0.540 [0.448, 0.626] |
+| Collision | 9,216 | 0.520 [0.486, 0.556] | 0.524 | 0.491 [0.434, 0.559] |
+| Full outbox | 6,084 | 0.489 [0.473, 0.506] | 0.500 | 0.459 [0.376, 0.554] |
+| Restart | 12,462 | 0.498 [0.483, 0.511] | 0.530 | 0.501 [0.424, 0.577] |
+| Catch-up | 5,940 | 0.489 [0.478, 0.500] | 0.421 | 0.448 [0.327, 0.565] |
+| Search | 6,332 | 0.478 [0.453, 0.500] | 0.404 | 0.446 [0.326, 0.569] |
+| One core | 9,994 | 0.519 [0.494, 0.546] | 0.529 | 0.514 [0.446, 0.585] |
+| Failover | 17,072 | 0.500 [0.480, 0.518] | 0.505 | 0.476 [0.406, 0.542] |
+| Pause | 18,028 | 0.506 [0.480, 0.532] | 0.498 | 0.541 [0.481, 0.607] |
+
+With `send_window` 0, the activity of members on one core is visible.
+
+| Separate run | Member-rounds | AUC per round | Per trial | Per member |
+| --- | --- | --- | --- | --- |
+| Planted 1 ms delay (detected) | 30,720 | 0.566 [0.549, 0.586] | 0.854 | 0.840 [0.791, 0.901] |
+| `send_window` 0 | 12,288 | 0.474 [0.442, 0.503] | 0.466 | 0.425 [0.312, 0.533] |
+| Its one-core members | 3,072 | 0.599 [0.555, 0.646] | 0.752 | 0.777 [0.628, 0.898] |
