@@ -159,6 +159,7 @@ and later pages can replace it. [docs/](../docs) describes the product. All revi
 - [Review of round protocol 4: authorship and integrity](protocol-4-review-authorship.md)
 - [Review of the release rule, muting, table slices, datagrams, documents and the machine link](review-of-release-and-datagrams.md)
 - [Review of the succession and of a member on several machines](review-of-succession-and-replication.md)
+- [Review of closing blocks, the muted mark, the link meter and shares](review-of-closing-blocks-and-muting.md)
 - [Review of the overload design](overload-review.md)
 - [Review of sealed records](seal-review.md)
 - [Review of runs, public frames, vector kernels and the cold archive](review-of-runs-and-transport.md)
