@@ -56,3 +56,12 @@ the decoys, seen no overflow and retired the key. Workers no longer wait for a s
 
 The preparation takes 10 one-way delays at 128 cells, and 11 above: the hello, 3 or 4 layers, 5 steps of verification, and the garbled circuit. The last could run in parallel,
 but no label should leave before the verification has passed.
+
+## Cost of the whole session
+
+With `GOEXPERIMENT=simd go test -bench . -cpu 1 ./internal/protocol/combine` on a shared AMD EPYC machine, for one aggregator:
+
+| K | Ahead of the round | After the audit | Bytes sent for the decoys |
+| ---: | ---: | ---: | ---: |
+| 160 | 2.9 ms | 2.7 ms | 295 KB |
+| 640 | 11 ms | 12 ms | 1,178 KB |
