@@ -74,6 +74,12 @@ The last column also lowers the need, of which the fault is a share. The targets
 
 Both miss the targets, and **the later build may be worse**, although the ranges overlap and it has many other changes. The simulator, whose members never starve, improved instead.
 One suspect is untraced: starved processes also acknowledge and send late, so the meter takes them for a full link, and its request assumes a pipeline of 1.5 s where the window would use the measured one.
+Commit 0f98de0d ignores the meter on saturated processors, and is not adopted. At 85%, nine runs each with a load of 46 s did not rank the two:
+
+| Build | p99, s | Void rounds |
+| --- | --- | --- |
+| d627776f | 5.0, 5.1, 5.6, 6.0, 8.3, 17; three unfinished while the host withheld 210 core-seconds | 0 to 8 |
+| 0f98de0d | 4.6, 4.8, 5.4, 5.5, 6.2, 7.5, 8.0, 12, 16 | 0 in all |
 
 ## Wrong guesses
 
