@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/protocol"
@@ -39,6 +40,20 @@ func newChainChecker(s *simulation) chainChecker {
 }
 
 func (c *chainChecker) getTip() ledger.Tip { return c.tips[len(c.tips)-1] }
+
+// isClosing reports whether the latest block of tip is a closing one, whose round is void.
+func (c *chainChecker) isClosing(tip ledger.Tip) bool {
+	return slices.Contains(c.closedRounds, tip.Round)
+}
+
+// getProgressTip is getTip without trailing closing blocks, which save no entry.
+func (c *chainChecker) getProgressTip() ledger.Tip {
+	height := len(c.tips) - 1
+	for c.isClosing(c.tips[height]) {
+		height--
+	}
+	return c.tips[height]
+}
 
 // checkProcess runs after every step of p.
 func (c *chainChecker) checkProcess(p *process) {
@@ -100,6 +115,8 @@ func (c *chainChecker) appendBlock(p *process, height uint64) error {
 		if c.closedRounds = append(c.closedRounds, tip.Round); windowEnd != c.windowEnds[height-1] {
 			return fmt.Errorf("it has neither a table nor a change, and its last named round is %d, expected %d", windowEnd, c.windowEnds[height-1])
 		}
+		record := s.rounds.getRound(tip.Round) // A candidate with a table may have been proposed too.
+		record.participants, record.startTime = nil, 0
 		s.countEvent("chain/closing block")
 	}
 	c.tips, c.windowEnds = append(c.tips, tip), append(c.windowEnds, windowEnd)

@@ -133,6 +133,9 @@ type overloadMeter struct {
 // poll runs periodically, and returns the number of unsaved requests.
 func (m *overloadMeter) poll(s *simulation) (unsavedCount int) {
 	for _, tip := range s.chain.tips[m.tip.Height+1:] {
+		if s.chain.isClosing(tip) {
+			continue
+		}
 		if tip.Round > m.tip.Round+1 {
 			m.fullRateTime = s.rounds.getRound(tip.Round).startTime
 		}

@@ -23,7 +23,7 @@ func (s *simulation) checkMovingPartition() (result error) {
 		s.cutPaths(isolated, s.listByRole(serverRoles...), s.now+seconds*time.Second)
 		for range seconds + 1 {
 			s.runUntil(s.now + time.Second)
-			if tip := s.chain.getTip(); tip.Height > height {
+			if tip := s.chain.getProgressTip(); tip.Height > height {
 				height, blockTime = tip.Height, s.now
 			}
 			if s.now-blockTime > maxBlockInterval {

@@ -21,6 +21,7 @@ func TestPartitionAmongWorkersVoidsNoRound(t *testing.T) {
 		after := s.chain.getTip()
 		testutil.RequireEqual(t, "has blocks in the partition", after.Height >= before.Height+5, true)
 		testutil.RequireEqual(t, "blocks in the partition", after.Height-before.Height, after.Round-before.Round)
+		testutil.RequireEqual(t, "number of closing blocks", len(s.chain.closedRounds), 0)
 		testutil.RequireEqual(t, "has requested slices", s.result.Coverage[requestEvent] > 0, true)
 		s.saveRequestOfEachMember()
 
@@ -60,6 +61,7 @@ func TestPartitionOfAnIdleReplicaVoidsNoRound(t *testing.T) {
 		after := s.chain.getTip()
 		testutil.RequireEqual(t, "has requested slices", s.result.Coverage["round/table request"] > 0, true)
 		testutil.RequireEqual(t, "blocks and rounds in the partition", [2]uint64{after.Height - before.Height, after.Round - before.Round}, [2]uint64{4, 4})
+		testutil.RequireEqual(t, "number of closing blocks", len(s.chain.closedRounds), 0)
 		return nil
 	})
 }
@@ -77,6 +79,7 @@ func TestReplicaWithoutAListSumsNoSlice(t *testing.T) {
 		after := s.chain.getTip()
 		testutil.RequireEqual(t, "requests for slices", s.result.Coverage["round/table request"], requestCount)
 		testutil.RequireEqual(t, "blocks and rounds after the failure", [2]uint64{after.Height - before.Height, after.Round - before.Round}, [2]uint64{4, 4})
+		testutil.RequireEqual(t, "number of closing blocks", len(s.chain.closedRounds), 0)
 		return nil
 	})
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -163,7 +164,7 @@ func TestRemovingAllWorkersVoidsAtMostOneRound(t *testing.T) {
 		change := s.chain.getTip()
 		s.runUntil(s.now + 8*time.Second)
 		var err error
-		if s.chain.tips[change.Height+3].Round > change.Round+4 {
+		if tips := slices.DeleteFunc(slices.Clone(s.chain.tips[change.Height:]), s.chain.isClosing); tips[3].Round > change.Round+4 {
 			err = errVoidRounds
 		}
 		testutil.RequireSuccess(t, err)

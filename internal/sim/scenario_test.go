@@ -170,6 +170,7 @@ func TestSharesAreCombinedDuringRecovery(t *testing.T) {
 			height++
 		}
 		testutil.RequireEqual(t, "round of the next block", s.chain.tips[height].Round, nextRound)
+		testutil.RequireEqual(t, "that block is a closing one", s.chain.isClosing(s.chain.tips[height]), false)
 		return stopped
 	})
 }
@@ -191,7 +192,7 @@ func TestWaitingMemberReplacesHalfOpenConnections(t *testing.T) {
 		}
 		height := s.chain.getTip().Height
 		s.runUntil(endTime + 2500*time.Millisecond)
-		testutil.RequireEqual(t, "has a block within two rounds", s.chain.getTip().Height > height, true)
+		testutil.RequireEqual(t, "has a block within two rounds", s.chain.getProgressTip().Height > height, true)
 		return nil
 	})
 }

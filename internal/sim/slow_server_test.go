@@ -212,7 +212,7 @@ func (meter *serviceMeter) finishMeasurement() serviceCost {
 	s := meter.sim
 	endTime, end := s.now, s.chain.getTip()
 	blockCount := len(slices.DeleteFunc(slices.Clone(s.chain.tips), func(tip ledger.Tip) bool {
-		return tip.Round <= meter.startRound || slices.Contains(s.chain.closedRounds, tip.Round)
+		return tip.Round <= meter.startRound || s.chain.isClosing(tip)
 	}))
 	cost := serviceCost{
 		voidCount: int(end.Round-meter.startRound) - blockCount, aggregatorChanges: meter.aggregatorChanges,

@@ -48,7 +48,13 @@ func checkVoidRounds(t *testing.T, change aggregatorChange, memberDelay time.Dur
 		c.Schedule(c.GetInstant(c.GetRound()+1, percent), func() { change(c, id, &isSilent[group]) })
 		c.RunRounds(7)
 		testutil.RequireEqual(t, "IsAggregator of the successor", c.Servers[ledger.ServerID{Group: id.Group, Index: 1}].GetStatus().IsAggregator, true)
-		if voidCount := c.GetRound() - before.Round - (c.ReadLatestBlock().Header.Height - before.Height); voidCount > maxVoidCount {
+		voidCount := c.GetRound() - before.Round
+		for _, block := range c.CheckLedger()[before.Height:] {
+			if !block.Header.IsClosing() {
+				voidCount--
+			}
+		}
+		if voidCount > maxVoidCount {
 			t.Errorf("a change in group %d at %d%% of a round voids %d rounds, expected at most %d", group, percent, voidCount, maxVoidCount)
 		}
 	}
