@@ -88,7 +88,7 @@ func runServiceTargets(t *testing.T, pattern string, seedCount int) (output stri
 
 func TestSlowProcessorsMeetTheServiceTargets(t *testing.T) {
 	testutil.SkipIfShort(t)
-	_, err := runServiceTargets(t, "(near_processors|far_processors_at_30)", 1)
+	_, err := runServiceTargets(t, "(near_processors|far_processors_at_(30|60)|far_links_at_30)", 1)
 	testutil.RequireSuccess(t, err)
 }
 
