@@ -64,7 +64,7 @@ func TestFalseArrivalTimesExcludeNoMember(t *testing.T) {
 		c.Members[c.target].Stop()
 		c.StartMember(c.target)
 		startRound := c.GetRound()
-		c.RunUntil(12, "the target has passed its barrier", func() bool {
+		c.RunUntil(5, "the target has passed its barrier", func() bool {
 			return c.ReadLatestBlock().Header.Round > startRound && c.ReadLatestBlock().Header.ParticipantCount == memberCount
 		})
 		for range 12 {
