@@ -169,5 +169,6 @@ and later pages can replace it. [docs/](../docs) describes the product. All revi
 - [Review of the tests changed for named rounds and runs](test-review-named-rounds-and-runs.md)
 - [Review of the tests changed for protocol 4](test-review-protocol-4.md)
 - [Review of the tests changed against chance failures](test-review-chance-failures.md)
+- [Review of the tests changed for closing blocks, muted members and full links](test-review-closing-blocks.md)
 - [Every warning, caveat and option](caveats.md)
 - [Trial by a new user](trial.md)
