@@ -81,6 +81,20 @@ Commit 0f98de0d ignores the meter on saturated processors, and is not adopted. A
 | d627776f | 5.0, 5.1, 5.6, 6.0, 8.3, 17; three unfinished while the host withheld 210 core-seconds | 0 to 8 |
 | 0f98de0d | 4.6, 4.8, 5.4, 5.5, 6.2, 7.5, 8.0, 12, 16 | 0 in all |
 
+## A shortage at the declared rate
+
+After six servers failed [on the machines](critical-path.md#on-the-machines), 20 to 22 workers had the fan-out of 22.1, and no round was skipped. The meter finds only a link that is slower than declared.
+Here the link keeps up, and the queue grows inside the worker. The simulator reproduces that with 48 members, replicas as workers, rounds of 1 s and one seed:
+
+| Stripes, as a share of the declared rate | First skipped round | Members over 2 blocks behind after 38 s | Largest lag, blocks |
+| --- | --- | --- | --- |
+| 60%, 85% | None | 0 | 0, 1 |
+| 100%, of which a worker uses 92% | None | 18 | 8 |
+| 110% | After 35 s | 14 | 11 |
+| 130% | After 20 s | 11 | 12 |
+
+The only other signal, the members' delivery delay, needs over a third of a worker's members to be about 2 s behind. The lag is uneven, so that comes late or never.
+
 ## Wrong guesses
 
 - **A stop without a gap** is worse than none. A worker that had stopped its members measured nothing, its header named the rounds that they had left out, and no block came for 12 s.
