@@ -95,6 +95,17 @@ Here the link keeps up, and the queue grows inside the worker. The simulator rep
 
 The only other signal, the members' delivery delay, needs over a third of a worker's members to be about 2 s behind. The lag is uneven, so that comes late or never.
 
+Commit 9f7bc41c asks to skip a round when regular stripes of an earlier round are still queued. It is not adopted. The share of member time with a lag over 2 blocks, for two table sizes:
+
+| Stripes | Before | With it |
+| --- | --- | --- |
+| 100% | 27, 30% | 27, 30% |
+| 110% | 53, 56% | 29, 37% |
+| 130% | 51, 56% | 36, 39% |
+
+**The median of the groups hides the first group to run short.** At 100% only group 0 had a backlog, 1.9 s of it, and at 110% it had 2.5 s when the others reached 0.2 to 0.6 s. Why its load is higher is untraced.
+One group must not set the pace, so a fix also has to move stripes to the groups with spare rate.
+
 ## Wrong guesses
 
 - **A stop without a gap** is worse than none. A worker that had stopped its members measured nothing, its header named the rounds that they had left out, and no block came for 12 s.
