@@ -11,7 +11,7 @@ The [meter](full-links.md) opened a new transfer for any stripe that followed a 
 acknowledgments by not reading. On the idle mock link, two delays of 600 ms gave a load of 114, and the next fan-out took 4.2 s instead of 0.35 s. Three honest members that get a resend on slow paths do the same.
 That this sets the header's gap, once it is repeated at most workers of two groups, is argued. The existing test had a third of the receivers silent within one full fan-out, and no other stripes.
 
-The fix is to measure only the first fan-out of a content, and no surplus.
+It now measures only the first fan-out of a content, and no surplus.
 
 **A third of the receivers is less than a third of the members** (argued). An honest near member takes its content from one worker, and a request for spread stripes is regular at six. The meter tolerates a third of late
 receivers, so about one member in 13 suffices if it is served last. The alarm `stride` shows the result. Counting only members for which this worker is the usual source would restore the bound.

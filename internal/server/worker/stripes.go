@@ -142,7 +142,7 @@ func (q *stripeQueue) sendDueStripes(now time.Duration) (hasPending bool) {
 	for class := range classCount {
 		pending := q.pending[class]
 		for isOpen && len(pending) > 0 && q.nextTime <= now+burstInterval {
-			if isOpen = !q.meter.isHolding(pending[0].round) && q.sendStripe(pending[0], len(pending), now); isOpen {
+			if isOpen = !q.meter.isHolding(pending[0].round) && q.sendStripe(class, pending[0], len(pending), now); isOpen {
 				pending[0], pending = pendingStripe{}, pending[1:]
 			}
 		}
@@ -154,7 +154,7 @@ func (q *stripeQueue) sendDueStripes(now time.Duration) (hasPending bool) {
 }
 
 // sendStripe sends the first of pendingCount stripes. It fails if that would be a stream, and other streams fill the link.
-func (q *stripeQueue) sendStripe(stripe pendingStripe, pendingCount int, now time.Duration) (isSent bool) {
+func (q *stripeQueue) sendStripe(class stripeClass, stripe pendingStripe, pendingCount int, now time.Duration) (isSent bool) {
 	duration := q.getDuration(len(stripe.body))
 	if queue, isMeasurable := stripe.connection.(node.SendQueue); isMeasurable && duration > 0 {
 		state, slowdown := queue.GetSendState(), q.getSlowdown()
@@ -167,7 +167,9 @@ func (q *stripeQueue) sendStripe(stripe pendingStripe, pendingCount int, now tim
 		default:
 			return false
 		}
-		q.meter.addStripe(stripe, queue, state, pendingCount, now)
+		if class == classRegular { // Any member can ask for surplus, and delay its acknowledgment.
+			q.meter.addStripe(stripe, queue, state, pendingCount, now)
+		}
 	}
 	q.nextTime += duration
 	stripe.connection.Send(node.Frame{Kind: protocol.KindStripe, Body: stripe.body, IsPublic: stripe.content != nil && stripe.content.IsEncrypted})

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/node"
+	"meridian.example/meridian/internal/protocol/delivery"
 )
 
 const (
@@ -117,7 +118,12 @@ func (m *throughputMeter) countBlock() {
 
 // addStripe precedes the sending of a stripe, the first of pendingCount, on a connection with state.
 func (m *throughputMeter) addStripe(stripe pendingStripe, queue node.SendQueue, state node.SendState, pendingCount int, now time.Duration) {
-	if stripe.round != m.round || len(m.transfers) == 0 {
+	// Stripes that follow their content's transfer are those of a few late members, and do not measure the link.
+	isOpen := len(m.transfers) > 0 && m.transfers[len(m.transfers)-1].round == stripe.round
+	if !isOpen && stripe.round <= m.round && m.round <= stripe.round+delivery.MaxPendingCount {
+		return
+	}
+	if !isOpen {
 		if len(m.transfers) == 0 {
 			m.pollTime = now
 		}

@@ -1,7 +1,6 @@
 package worker
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -10,8 +9,7 @@ import (
 )
 
 // One member gets maxCopyCount stripes of a content from any worker, and controls when it acknowledges them.
-func TestKnownIssueThreeLateStripesFeignAFullLink(t *testing.T) {
-	errFalseLoad := errors.New("the stripes of one member make an idle link count as full")
+func TestLateStripesOfOneMemberFeignNoFullLink(t *testing.T) {
 	for _, class := range []stripeClass{classRegular, classSurplus} {
 		link := newMeasuredLink()
 		testutil.RequireEqual(t, "load after the fan-out", link.measureRound(func(int) bool { return false }), 0)
@@ -21,10 +19,6 @@ func TestKnownIssueThreeLateStripesFeignAFullLink(t *testing.T) {
 		for link.queue.sendDueStripes(link.now) || len(link.queue.meter.transfers) > 0 {
 			link.now += burstInterval
 		}
-		var result error
-		if load := link.queue.meter.getLoad(); load > 1 {
-			result = fmt.Errorf("%w: the load is %.0f after stripes of class %d, expected 0", errFalseLoad, load, class)
-		}
-		testutil.ExpectFailure(t, errFalseLoad, result)
+		testutil.RequireEqual(t, fmt.Sprint("load after late stripes of class ", class), link.queue.meter.getLoad(), 0)
 	}
 }
