@@ -129,13 +129,13 @@ func (r Reader) WriteDisclosure(output io.Writer, records iter.Seq2[SavedRecord,
 	return writer.Close()
 }
 
-// isSuperseded reports whether record is a shared copy of one that its author has sent to this member since.
+// isSuperseded reports whether record is a shared copy of one that has since come from its author, or with its content.
 func (r Reader) isSuperseded(record *SavedRecord) bool {
 	if record.SharedBy == "" {
 		return false
 	}
 	_, newest, err := r.findRecord(record.ID) // buildMessage reports a failure.
-	return err == nil && newest.Details.Shared == nil
+	return err == nil && (newest.Details.Shared == nil || record.IsIncomplete && !newest.Details.IsIncomplete)
 }
 
 func (r Reader) getMaxDelay() (maxDelay time.Duration) {

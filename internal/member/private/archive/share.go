@@ -70,14 +70,19 @@ func (i *shareImport) findContentItem(key ledger.Hash) (*item, int64, error) {
 	return value, offset, i.noteFailure(err)
 }
 
-// addClaim skips a record that the member has received or written.
+// addClaim skips a record that the member has received or written, unless claim has the content that an earlier share lacked.
 func (i *shareImport) addClaim(message *disclosure.Message, claim *disclosure.Claim) error {
 	gate.Wait()
 	if claim.Kind == document.KindChunk || claim.Kind == document.KindShare {
 		return fmt.Errorf("record %s has the kind %s, which cannot be shared", claim.ID, claim.Kind)
 	}
-	if isKnown, err := i.hasItem(claim.ID); err != nil || isKnown || claim.Author == i.OwnName {
+	known, _, err := i.findItem(claim.ID)
+	if err != nil || claim.Author == i.OwnName {
 		return i.noteFailure(err)
+	}
+	addsContent := claim.Content != nil && known.Record != nil && known.Record.Details.Shared != nil && known.Record.Details.IsIncomplete
+	if len(known.listKeys()) > 0 && !addsContent {
+		return nil
 	}
 	if err := i.storeContent(claim); err != nil {
 		return err

@@ -45,12 +45,19 @@ func (l documentLedger) checkContent() error {
 }
 
 // Member 0 has the document's record without its chunks.
-func TestKnownIssueShareWithoutContentHidesACompleteOne(t *testing.T) {
+func TestCompleteShareSupersedesOneWithoutContent(t *testing.T) {
 	l := newDocumentLedger(t)
 	l.saveEach(2, 0, l.record)
 	l.saveShare(t, 0)
 	l.saveShare(t, 3)
-	testutil.ExpectFailure(t, archive.ErrIncomplete, l.checkContent())
+	l.saveShare(t, 0)
+	l.saveShare(t, 3)
+	testutil.RequireSuccess(t, l.checkContent())
+	received := l.openInbox(memfs.New(1))
+	testutil.RequireEqual(t, "listed records", len(listAllRecords(t, received.Reader, archive.Query{})), 2)
+	ids, contentSize := verifyAll(t, l.testLedger, received.Reader)
+	testutil.RequireEqual(t, "disclosed records", len(ids), 1)
+	testutil.RequireEqual(t, "disclosed content", contentSize, 60_000)
 }
 
 func TestKnownIssueAuthorCanWithdrawASharedContent(t *testing.T) {
