@@ -42,7 +42,7 @@ With a failing disk or a hung private process, the public half goes on sending s
 | A full disk fails that probe | Rejected: a large outbox or an upload can fill the disk |
 | A timeout of 4 s, which meets the 8 s of other failovers | Rejected for 10 s: private load can delay a sync or a low-priority process by seconds |
 
-So these failovers take 12.5 to 15.4 s, a full disk causes none, and neither does a deadlock in the writer alone. A failed machine also ends its sessions, because its loop may hang with an outdated status.
+A [review](review-of-closing-blocks-and-muting.md) then rejected any timeout, since a busy process resembles a hung one. Ten consecutive errors now cause the failover, which took 12.5 to 15.4 s with the timeout. A full disk or a hang causes none. A failed machine also ends its sessions, because its loop may hang with an outdated status.
 
 The same low priority ended sessions by chance: with three clusters on three cores, a private process stalled for the 2 s of the timeout, and a forwarded request got 500.
 A session now lasts for up to 12 s while the peer's public half is heard.

@@ -26,11 +26,11 @@ Withholding an endorsement already gave a group the table of a void round, under
 
 ### 3. Private load can cause a failover
 
-A [leader](replicated-member.md#a-leader-that-the-servers-still-accept) is replaced when its private process has completed no probe for 10 s. The probe is the same on an idle member, but its duration is not: it shares a disk and a
+A [leader](replicated-member.md#a-leader-that-the-servers-still-accept) was replaced when its private process had completed no probe for 10 s. The probe is the same on an idle member, but its duration is not: it shares a disk and a
 low-priority process with the outbox. That breaks the rule that no packet depends on the outbox. It takes a stall of 10 s on a trusted host and reveals one bit, but a rival that can load the host has a threshold test.
-We did not provoke it with real load; the test shows that a slow, successful probe suffices.
+We did not provoke it with real load; a test showed that a slow, successful probe sufficed.
 
-No timeout can tell a hung process from a busy one. So the fix is to fail over only on errors of the probe, and its price is that a hung private process or disk needs an operator.
+No timeout can tell a hung process from a busy one. So a failover now follows only errors of the probe, and the price is that a hung private process or disk needs an operator.
 
 ### 4. Shares
 

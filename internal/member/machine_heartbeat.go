@@ -1,7 +1,7 @@
 package member
 
-// A machine whose heartbeat stops is replaced as the leader. Observers see that, so the heartbeat does not follow the
-// failures of requests, which would show their times. It follows a probe that is the same on an idle member.
+// A machine whose probes return errors is replaced as the leader. Observers see that, so it does not follow the
+// failures of requests, which would show their times. A probe that hangs only ends the sessions with the other machines.
 
 import (
 	"context"
@@ -40,6 +40,7 @@ func (s *Machines) RunHeartbeat(ctx context.Context) {
 		if err == nil && s.member.Writer() == nil {
 			err = s.member.GetFailure(AlarmOutbox)
 		}
+		s.options.Queues.Probes.RecordResult(err)
 		if s.probeErr.Store(&err); err == nil {
 			s.options.Queues.Heartbeat.Send()
 		}

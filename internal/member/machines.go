@@ -331,10 +331,9 @@ func (s *Machines) WaitForBarrier(ctx context.Context) error {
 // NewFlagUpdater returns the transport.MachineLinkOptions.UpdateFlags of the public half.
 func (m *Member) NewFlagUpdater() func(time.Duration, *[machines.MaxCount]machines.Peer) machines.Flags {
 	rule := &machines.Succession{Index: m.options.Machines.Index, Count: len(m.options.Machines.Addresses)}
-	var watchdog machines.Watchdog
 	return func(now time.Duration, peers *[machines.MaxCount]machines.Peer) machines.Flags {
 		own := m.GetMachineFlags()
-		if watchdog.HasExpired(&m.options.Machines.Queues.Heartbeat, now) {
+		if m.options.Machines.Queues.Probes.HasFailed() {
 			own |= machines.FlagFailed
 		}
 		flags, cause := rule.Update(now, own, peers)

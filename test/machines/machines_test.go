@@ -9,7 +9,6 @@ import (
 	"runtime"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -90,11 +89,6 @@ var leaderFaults = []leaderFault{
 
 // privateHalfFaults leave the leader's public process running, so that the servers see nothing.
 var privateHalfFaults = []leaderFault{
-	{"hung private process", func(m *memberTest, index int) func() {
-		privatePID := m.Machines[index].ListPIDs()[1]
-		m.requireSuccess(syscall.Kill(privatePID, syscall.SIGSTOP))
-		return func() { m.requireSuccess(syscall.Kill(privatePID, syscall.SIGCONT)) }
-	}},
 	{"failing disk", func(m *memberTest, index int) func() {
 		path := m.Machines[index].DataDirectory
 		m.requireSuccess(os.Rename(path, path+".moved"))

@@ -8,9 +8,27 @@ import (
 const (
 	// HeartbeatInterval is that of the private half's probe of its disk.
 	HeartbeatInterval = time.Second
-	// heartbeatTimeout is long because a failover is observable, and private load can delay a heartbeat.
+	// heartbeatTimeout is long because private load can delay a heartbeat.
 	heartbeatTimeout = 10 * time.Second
+	// maxProbeErrorCount is the number of consecutive errors from which a machine has FlagFailed.
+	maxProbeErrorCount = 10
 )
+
+// ProbeHistory passes the results of the private half's probes to the public half. A failover is observable, so it
+// follows their errors, and never their durations, which depend on private load. It holds no pointers.
+type ProbeHistory struct{ errorCount atomic.Uint64 }
+
+// RecordResult takes the result of a probe that has ended.
+func (h *ProbeHistory) RecordResult(err error) {
+	if err == nil {
+		h.errorCount.Store(0)
+	} else {
+		h.errorCount.Add(1)
+	}
+}
+
+// HasFailed reports whether the latest maxProbeErrorCount probes have returned errors.
+func (h *ProbeHistory) HasFailed() bool { return h.errorCount.Load() >= maxProbeErrorCount }
 
 // Heartbeat counts the signs of life that one half of a member passes to the other. It holds no pointers.
 type Heartbeat struct{ count atomic.Uint64 }

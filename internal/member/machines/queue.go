@@ -35,6 +35,7 @@ type Queues struct {
 	// Heartbeat is that of this machine's private half. PeerHeartbeats has one for each recent datagram without FlagFailed.
 	Heartbeat      Heartbeat
 	PeerHeartbeats [MaxCount]Heartbeat
+	Probes         ProbeHistory
 }
 
 // GetLength returns the number of queued datagrams.

@@ -15,7 +15,7 @@ const (
 	FlagChosen Flags = 1 << iota
 	// FlagReachesServers means that the servers answer its shares or probes.
 	FlagReachesServers
-	// FlagFailed means that the Heartbeat of its private half has stopped, so that it can acknowledge nothing.
+	// FlagFailed means that the probes of its private half return errors, so that it can acknowledge nothing.
 	FlagFailed
 	// flagHearsChosen means that another machine, which this one hears, has FlagChosen without FlagFailed.
 	flagHearsChosen
