@@ -37,8 +37,8 @@ No timeout can tell a hung process from a busy one. So a failover now follows on
 | Case | Cause | Fix |
 | --- | --- | --- |
 | A share without a document's content makes the node drop the content of each later share, without a report | `addClaim` skips every known ID | Done: a complete copy supersedes an incomplete shared one |
-| The author sends the bare record of a document that arrived complete in a share, and the content becomes unreadable | The author's copy always supersedes a shared one, and blobs are found by sender | Read the content from the superseded copy |
-| A sharer sends a chunk with the label under which its share's content or evidence will be stored. The record is listed as complete, and each disclosure with it fails | The first blob of a label stays, and imports share the labels of chunks | Key imported blobs by their share, in another domain |
+| The author sends the bare record of a document that arrived complete in a share, and the content becomes unreadable | The author's copy always supersedes a shared one, and blobs are found by sender | Done: the author's copy gets that of the share |
+| A sharer sends a chunk with the label under which its share's content or evidence will be stored. The record is listed as complete, and each disclosure with it fails | The first blob of a label stays, and imports share the labels of chunks | Done: imported blobs are keyed by their share, under a name that no member has |
 
 ## What held
 

@@ -47,6 +47,50 @@ func (r *storedRecord) getSenderName() string {
 	return r.Author
 }
 
+// getImportOwner returns the sender name for the blobs that the archive has verified on behalf of the record id. No
+// member has that name, so no chunk can take their keys.
+func getImportOwner(senderName string, id ledger.Hash) string {
+	return senderName + "\x00" + id.String()
+}
+
+// getContentOwner returns the sender name in the keys of the content of r.
+func (r *storedRecord) getContentOwner() string {
+	switch {
+	case r.Details.Shared != nil:
+		return getImportOwner(r.Details.Shared.By, r.Details.Shared.ShareID)
+	case r.Details.HasImportedContent:
+		return getImportOwner(r.Author, r.ID)
+	}
+	return r.Author
+}
+
+// addContent stores content as the chunks of contentID.
+func (t *Transaction) addContent(owner sender, contentID ledger.Hash, manifest *document.Manifest, content io.Reader) (contentErr, storageErr error) {
+	buffer := make([]byte, document.ChunkSize)
+	for index := 0; index < manifest.CountChunks() && storageErr == nil; index++ {
+		chunk := buffer[:min(document.ChunkSize, manifest.Size-int64(index)*document.ChunkSize)]
+		if _, err := io.ReadFull(content, chunk); err != nil {
+			return err, nil
+		}
+		storageErr = t.addBlob(owner, seal.ComputeChunkLabel(contentID, index), chunk)
+	}
+	return nil, storageErr
+}
+
+// adoptSharedContent gives an incomplete record the content of the shared copy that it supersedes, if that has one.
+func (t *Transaction) adoptSharedContent(stored *storedRecord, from sender) error {
+	known, _, err := t.findItem(stored.ID)
+	if err != nil || known.Record == nil || known.Record.Details.Shared == nil || known.Record.Details.IsIncomplete {
+		return err
+	}
+	manifest, content, err := itemFinder(t.findItem).openContent(known.Record)
+	if err != nil {
+		return err
+	}
+	stored.Details.IsIncomplete, stored.Details.HasImportedContent = false, true
+	return errors.Join(t.addContent(sender{from.index, stored.getContentOwner()}, stored.RequestID, manifest, content))
+}
+
 // addBlob keeps the first blob of a label, so that an author cannot change a delivered content.
 func (t *Transaction) addBlob(from sender, label ledger.Hash, data []byte) error {
 	key := computeBlobKey(from.name, label)
@@ -78,7 +122,9 @@ func (find itemFinder) openContent(stored *storedRecord) (*document.Manifest, io
 	if err != nil {
 		return nil, nil, err
 	}
-	return manifest, manifest.NewContentReader(func(index int) ([]byte, error) { return find.readBlob(stored.getSenderName(), stored.RequestID, index) }), nil
+	return manifest, manifest.NewContentReader(func(index int) ([]byte, error) {
+		return find.readBlob(stored.getContentOwner(), stored.RequestID, index)
+	}), nil
 }
 
 // addPackedRecord is appendRecord for a record of any kind. An author sends a document's record once its chunks
@@ -110,7 +156,7 @@ func (t *Transaction) examineContent(stored *storedRecord, from sender, to *deli
 	}
 	if errors.Is(err, ErrIncomplete) || errors.Is(err, document.ErrMismatch) {
 		stored.Details.IsIncomplete = true
-		return nil
+		return t.adoptSharedContent(stored, from)
 	} else if err != nil || stored.Details.Fields.Kind != document.KindShare || t.base.state.IsSent {
 		return err
 	}

@@ -130,6 +130,8 @@ type recordDetails struct {
 	IsIncomplete bool `cbor:"8,keyasint,omitzero"`
 	// Shared is nil unless the record came in another member's share.
 	Shared *sharedOrigin `cbor:"9,keyasint,omitempty"`
+	// HasImportedContent means that the content is that of a shared copy, since the author's chunks were incomplete.
+	HasImportedContent bool `cbor:"10,keyasint,omitzero"`
 }
 
 // storedAlias is the ID of a repetition, which was not archived again.

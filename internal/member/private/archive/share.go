@@ -8,7 +8,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"time"
 
@@ -27,6 +26,8 @@ var ErrShared = errors.New("another member has shared the record, so this node c
 type sharedOrigin struct {
 	_  struct{} `cbor:",toarray"`
 	By string
+	// ShareID is that of the share, under which its blobs are stored.
+	ShareID ledger.Hash
 	// MessageID labels MessageChunkCount blobs with the JSON of a disclosure.Message without records.
 	MessageID         ledger.Hash
 	MessageChunkCount int
@@ -38,8 +39,9 @@ type sharedOrigin struct {
 type shareImport struct {
 	*Transaction
 	share *storedRecord
-	from  sender
-	to    *delivery
+	// importer is from with the name under which the imported blobs are stored.
+	from, importer sender
+	to             *delivery
 	// storageErr is a failure of the archive. Any other error is the sharer's.
 	storageErr error
 	// origin describes the blobs of message.
@@ -50,7 +52,7 @@ type shareImport struct {
 // importShare archives the records of a share with a complete content, up to the first that is not proved. The share
 // itself is listed only if there is such a record, and then follows the others.
 func (t *Transaction) importShare(share *storedRecord, from sender, to *delivery) error {
-	i := &shareImport{Transaction: t, share: share, from: from, to: to}
+	i := &shareImport{Transaction: t, share: share, from: from, importer: sender{from.index, getImportOwner(from.name, share.ID)}, to: to}
 	_, content, err := itemFinder(i.findContentItem).openContent(share)
 	if err != nil {
 		return err
@@ -107,17 +109,8 @@ func (i *shareImport) storeContent(claim *disclosure.Claim) error {
 	if claim.Content == nil {
 		return nil
 	}
-	manifest, buffer := claim.GetManifest(), make([]byte, document.ChunkSize)
-	for index := range manifest.CountChunks() {
-		chunk := buffer[:min(document.ChunkSize, manifest.Size-int64(index)*document.ChunkSize)]
-		if _, err := io.ReadFull(claim.Content, chunk); err != nil {
-			return err
-		}
-		if err := i.addBlob(i.from, seal.ComputeChunkLabel(claim.ID, index), chunk); err != nil {
-			return i.noteFailure(err)
-		}
-	}
-	return nil
+	contentErr, storageErr := i.addContent(i.importer, claim.ID, claim.GetManifest(), claim.Content)
+	return cmp.Or(i.noteFailure(storageErr), contentErr)
 }
 
 // storeMessage sets origin, unless it is already that of message.
@@ -126,9 +119,9 @@ func (i *shareImport) storeMessage(message *disclosure.Message) error {
 		return nil
 	}
 	encoded := must.Get(json.Marshal(disclosure.Message{Version: message.Version, Inclusion: message.Inclusion, Keys: message.Keys}))
-	i.message, i.origin = message, sharedOrigin{By: i.from.name, MessageID: ledger.ComputeHash("archive/shared-message", encoded)}
+	i.message, i.origin = message, sharedOrigin{By: i.from.name, ShareID: i.share.ID, MessageID: ledger.ComputeHash("archive/shared-message", encoded)}
 	for chunk := range slices.Chunk(encoded, document.ChunkSize) {
-		if err := i.addBlob(i.from, seal.ComputeChunkLabel(i.origin.MessageID, i.origin.MessageChunkCount), chunk); err != nil {
+		if err := i.addBlob(i.importer, seal.ComputeChunkLabel(i.origin.MessageID, i.origin.MessageChunkCount), chunk); err != nil {
 			return err
 		}
 		i.origin.MessageChunkCount++
@@ -140,7 +133,7 @@ func (i *shareImport) storeMessage(message *disclosure.Message) error {
 func (s *snapshot) readSharedMessage(origin *sharedOrigin) (*disclosure.Message, error) {
 	var encoded []byte
 	for index := range origin.MessageChunkCount {
-		chunk, err := itemFinder(s.findCheckedItem).readBlob(origin.By, origin.MessageID, index)
+		chunk, err := itemFinder(s.findCheckedItem).readBlob(getImportOwner(origin.By, origin.ShareID), origin.MessageID, index)
 		if err != nil {
 			return nil, err
 		}

@@ -3,15 +3,13 @@ package inbox_test
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
-	"fmt"
-	"io"
 	"testing"
 
 	"meridian.example/meridian/disclosure"
 	"meridian.example/meridian/document"
 	"meridian.example/meridian/internal/crypto/seal"
 	"meridian.example/meridian/internal/member/private/archive"
+	"meridian.example/meridian/internal/member/private/inbox/inboxtest"
 	"meridian.example/meridian/internal/must"
 	"meridian.example/meridian/internal/storage/vfs/memfs"
 	"meridian.example/meridian/internal/testutil"
@@ -60,17 +58,23 @@ func TestCompleteShareSupersedesOneWithoutContent(t *testing.T) {
 	testutil.RequireEqual(t, "disclosed content", contentSize, 60_000)
 }
 
-func TestKnownIssueAuthorCanWithdrawASharedContent(t *testing.T) {
+func TestAuthorCannotWithdrawASharedContent(t *testing.T) {
 	l := newDocumentLedger(t)
 	l.saveShare(t, 3)
 	testutil.RequireSuccess(t, l.checkContent())
 	l.saveEach(2, ownIndex, l.record)
-	testutil.ExpectFailure(t, archive.ErrIncomplete, l.checkContent())
+	received := l.openInbox(memfs.New(1))
+	testutil.RequireEqual(t, "SharedBy", must.Get(received.GetRecord(l.documentID)).SharedBy, "")
+	for range 2 {
+		_, contentSize := verifyAll(t, l.testLedger, received.Reader)
+		testutil.RequireEqual(t, "disclosed content", contentSize, 60_000)
+		must.Succeed(received.PurgeAuthor(3, "member-3"))
+		must.Succeed(inboxtest.ScanAllBlocks(received))
+	}
 }
 
 // The sharer first sends a chunk with a label under which the import of its valid share stores data.
-func TestKnownIssueSharersChunkBreaksDisclosures(t *testing.T) {
-	errNoDisclosure := errors.New("a disclosure that includes a verified record fails")
+func TestSharersChunkReplacesNoImportedData(t *testing.T) {
 	for _, target := range []string{"content", "evidence"} {
 		l := newDocumentLedger(t)
 		contentID := l.documentID
@@ -87,10 +91,7 @@ func TestKnownIssueSharersChunkBreaksDisclosures(t *testing.T) {
 		l.saveShare(t, 3)
 		received := l.openInbox(memfs.New(1))
 		testutil.RequireEqual(t, "IsIncomplete", must.Get(received.GetRecord(l.documentID)).IsIncomplete, false)
-		err := received.WriteDisclosure(io.Discard, received.Search(t.Context(), archive.Query{}))
-		if err != nil {
-			err = fmt.Errorf("%w after a chunk with the label of its %s: %w", errNoDisclosure, target, err)
-		}
-		testutil.ExpectFailure(t, errNoDisclosure, err)
+		_, contentSize := verifyAll(t, l.testLedger, received.Reader)
+		testutil.RequireEqual(t, "disclosed content after a chunk with the label of the "+target, contentSize, 60_000)
 	}
 }
