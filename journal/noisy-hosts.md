@@ -74,7 +74,9 @@ had the block after 928 ms instead of 774. The rule now needs a group that can s
 ## What stands in the way
 
 - **Ejections can leave a large group too little link capacity.** In the run of the world load, two groups had 20 to 22 serving workers after a replica and a worker of each were killed, and 22.1 are needed.
-  [The p99 was then 42 s](critical-path.md). Keeping noisy servers out adds to that. The spare should follow from the configured fan-out, and not from a quarter of the servers and their measured use.
+  [The p99 was then 42 s](critical-path.md). Keeping noisy servers out added to that.
+  The ejections of running workers are now also bounded by the roster's calculated need: the others must carry it at 90% of their links after one more failure. That leaves 23 of 25 workers there, and changes nothing in a group of under eight.
+  Only `TestEjectionsLeaveEnoughLinksForTheRoster` has run it. It is no complete cure, since the third group kept 24 workers and filled its links too, and a third slow worker now stays and delays the rounds.
 - A slow link still measures well without members, so it returns after a minute and costs another onset.
 - After its ejection, an aggregator with a slow link keeps up to two rounds, which take 2 s each. Closing them instead also closed rounds that a frozen aggregator was about to finish, and was dropped.
 - If all hosts stall in bursts of 100 ms, members changed workers 0.2 to 3.4 times in three minutes, by build, against a limit of 0.3.

@@ -2,6 +2,7 @@ package liveness
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -167,12 +168,14 @@ func (m *healthMonitor) measureServers(isRoundOverdue bool) {
 	}
 	ejected, isSaturated, typicalNoise := m.selectEjected(), now-m.headroomTime >= minSaturationDuration, m.measureNoise()
 	// A slow server can also take the place of one that has measured well since its ejection.
-	hasSpare := len(ejected) < m.countSpareServers() && m.hasHeadroom(serverCount/(serverCount-1)) ||
-		slices.ContainsFunc(ejected, func(id ledger.ServerID) bool {
-			return m.getRecord(id).isUp && now-m.getRecord(id).badTime > shortProbation
-		})
+	isReplaceable := slices.ContainsFunc(ejected, func(id ledger.ServerID) bool {
+		return m.getRecord(id).isUp && now-m.getRecord(id).badTime > shortProbation
+	})
+	hasSpareServer := len(ejected) < m.countSpareServers() && m.hasHeadroom(serverCount/(serverCount-1))
+	hasSpareLink := len(m.filterServing(ejected)) < m.countSpareLinks()
 	for _, id := range m.listServers() {
 		r, status := m.getRecord(id), d.GetStatus(id)
+		hasSpare := isReplaceable || hasSpareServer && (hasSpareLink || !m.canServe(id))
 		delay, peakDelay, incarnation := time.Duration(0), time.Duration(0), d.incarnation
 		if p := d.findPeer(id); p != nil {
 			delay, peakDelay, incarnation = p.getCurrentDelay(now), p.delay.peak.getValue(now), p.latest.Sent.Incarnation
@@ -289,6 +292,31 @@ func (m *healthMonitor) countSpareServers() int {
 	return max(1, len(m.listServers())/spareServerDivisor)
 }
 
+// canServe reports whether server id is up, and is some member's first choice.
+func (m *healthMonitor) canServe(id ledger.ServerID) bool {
+	return m.getRecord(id).isUp && capacity.HasMembers(m.detector.identity.Configuration, id)
+}
+
+func (m *healthMonitor) filterServing(servers []ledger.ServerID) []ledger.ServerID {
+	return slices.DeleteFunc(slices.Clone(servers), func(id ledger.ServerID) bool { return !m.canServe(id) })
+}
+
+// countSpareLinks returns how many servers for which canServe holds can be ejected, at least one, while the roster
+// would fill the others' links to at most maxUse after a further failure. Unknown link rates set no bound.
+func (m *healthMonitor) countSpareLinks() int {
+	var linkRates []uint64
+	for _, id := range m.filterServing(m.listServers()) {
+		load, _ := m.detector.GetLoad(id)
+		linkRates = append(linkRates, load.LinkRate)
+	}
+	configuration, requiredCount := m.detector.identity.Configuration, 0
+	if linkRate := computeLowerMedian(linkRates); linkRate > 0 {
+		need := capacity.GetNeed(configuration, float64(len(configuration.Members)))
+		requiredCount = 1 + int(math.Ceil(need.LinkRate/(maxUse*float64(linkRate))))
+	}
+	return max(1, len(linkRates)-requiredCount)
+}
+
 func (m *healthMonitor) isOnProbation(id ledger.ServerID) bool {
 	return m.detector.source.Now() < m.getRecord(id).getProbationEnd()
 }
@@ -305,6 +333,11 @@ func (m *healthMonitor) selectEjected() (ejected []ledger.ServerID) {
 		}
 	}
 	slices.SortStableFunc(slow, func(a, b ledger.ServerID) int { return cmp.Compare(m.getRecord(b).badTime, m.getRecord(a).badTime) })
-	spareCount := m.countSpareServers() - len(ejected)
-	return append(ejected, slow[:max(0, min(spareCount, len(slow)))]...)
+	spareLinkCount := m.countSpareLinks()
+	for _, id := range slow {
+		if len(ejected) < m.countSpareServers() && (!m.canServe(id) || len(m.filterServing(ejected)) < spareLinkCount) {
+			ejected = append(ejected, id)
+		}
+	}
+	return ejected
 }

@@ -9,6 +9,7 @@ import (
 	"meridian.example/meridian/internal/ledgertest"
 	"meridian.example/meridian/internal/node/nodetest"
 	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/protocol/capacity"
 	"meridian.example/meridian/internal/protocol/clock"
 	"meridian.example/meridian/internal/testutil"
 	"meridian.example/meridian/ledger"
@@ -229,6 +230,30 @@ func TestOnlyALargeGroupKeepsAServerOnANoisyHostEjected(t *testing.T) {
 		noisy.load.StolenPercent = 0
 		n.runFor(minProbation + 2*noiseDuration)
 		testutil.RequireEqual(t, "IsEjected on a quiet host", n.getObserver().IsEjected(noisy.id), false)
+	}
+}
+
+func TestEjectionsLeaveEnoughLinksForTheRoster(t *testing.T) {
+	const replicaCount, workerCount = 5, 15
+	for _, test := range []struct{ requiredCount, downCount, expectedCount int }{{5, 0, 3}, {13, 0, 2}, {13, 1, 1}, {15, 1, 1}} {
+		n := newTestNetworkWithWorkers(workerCount)
+		need := capacity.GetNeed(n.configuration, float64(len(n.configuration.Members)))
+		for _, r := range n.replicas {
+			r.load.LinkRate = uint64(need.LinkRate / maxUse / (float64(test.requiredCount) - 1.5))
+		}
+		n.runFor(time.Second)
+		idle := n.getReplica(0, 3)
+		workers := []*testReplica{n.getReplica(0, replicaCount), n.getReplica(0, replicaCount+1), n.getReplica(0, replicaCount+2)}
+		for _, r := range append(workers, idle) {
+			r.lag = time.Second
+			n.runFor(time.Second)
+			r.lag = 0
+		}
+		n.getReplica(0, replicaCount+workerCount-1).isDown = test.downCount > 0
+		n.runFor(3 * time.Second)
+		ejected := slices.DeleteFunc(workers, func(r *testReplica) bool { return !n.getObserver().IsEjected(r.id) })
+		testutil.RequireEqual(t, fmt.Sprintf("ejected workers that run in case %+v", test), len(ejected), test.expectedCount)
+		testutil.RequireEqual(t, "IsEjected of a replica without members", n.getObserver().IsEjected(idle.id), true)
 	}
 }
 
