@@ -58,7 +58,8 @@ that may be older than those. --first-submitted states the age of the input.
 An event of DCSA or EPCIS gets its container or object as the subject, and a retraction
 or an error declaration corrects the record of its event.
 
-Records with one ordering key are saved in order. By default all share a key.`,
+Each recipient gets the records in their order. Those with one ordering key are also
+saved in that order.`,
 		Example: `  meridian submit --to carrier,insurer --wait event.json
   meridian submit --to trucker --subject TSTU0000001 --hands-to trucker gate-out.json
   echo 'Seal intact' | meridian submit --to terminal --acknowledges ID
