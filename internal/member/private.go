@@ -8,6 +8,7 @@ import (
 
 	"meridian.example/meridian/internal/member/private/writer"
 	"meridian.example/meridian/internal/storage/vfs"
+	"meridian.example/meridian/ledger"
 )
 
 // releaseInterval is the number of stored blocks between two calls of ReleaseBlocks, each
@@ -52,7 +53,8 @@ func (m *Member) openWriter(replacesWriter bool) (*writer.Writer, error) {
 	options := writer.Options{
 		FS: outboxDirectory, Store: m.Store(), Mailbox: &m.mailbox, Genesis: o.Genesis, Keyring: o.Keyring,
 		GetCurrentTip: m.GetCurrentTip, SignalWork: m.signalWork, Now: o.Host.WallTime, Random: o.Random, MaxQueuedEntries: o.MaxQueuedEntries,
-		ReplacesWriter: replacesWriter, ReadFileIdentity: m.getIdentityReader(), IsPaused: func() bool { return m.GetHealth().IsPaused }, OrderRecordsWithoutKey: o.OrderRecordsWithoutKey,
+		IsRosterCurrent: func(tip ledger.Tip) bool { return m.refreshNode().IsRosterCurrent(tip) },
+		ReplacesWriter:  replacesWriter, ReadFileIdentity: m.getIdentityReader(), IsPaused: func() bool { return m.GetHealth().IsPaused }, OrderRecordsWithoutKey: o.OrderRecordsWithoutKey,
 	}
 	if m.machines != nil {
 		options.Replica = m.machines.newReplica()

@@ -49,6 +49,8 @@ type Servers struct {
 	WithheldHeight uint64
 	// WithholdsGap answers the requests for blocks below the member's tip with none.
 	WithholdsGap bool
+	// IgnoresBlockRequests leaves all requests for blocks unanswered.
+	IgnoresBlockRequests bool
 	// Trace lists the member's dials and frames with their times.
 	Trace []string
 	// Headers lists the headers of the submissions.
@@ -103,7 +105,7 @@ func (s *Servers) RunTick(tick func() (time.Duration, error)) {
 		for _, frame := range connection.Sent {
 			s.Trace = append(s.Trace, fmt.Sprintf("%v %d %d %x %d", s.Host.Elapsed, index, frame.Kind, frame.Prefix, frame.Size()))
 			switch {
-			case group.IsSilent || connection.IsClosed || group.WithholdsBlocks && frame.Kind == protocol.KindBlockRequest:
+			case group.IsSilent || connection.IsClosed || (group.WithholdsBlocks || s.IgnoresBlockRequests) && frame.Kind == protocol.KindBlockRequest:
 			case frame.Kind == protocol.KindBlockRequest:
 				s.answerBlockRequest(connection, frame)
 			case frame.Kind == protocol.KindLatePart:

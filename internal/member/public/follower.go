@@ -20,7 +20,7 @@ const stallTimeout = 5 * time.Second
 // Follower copies the snapshots of another process into Node and into Options.Mailbox. It is safe
 // for concurrent use.
 type Follower struct {
-	// Node only answers queries: Store, GetHealth, ListAlarms, GetCurrentTip, NewReadBarrier,
+	// Node only answers queries: Store, GetHealth, ListAlarms, GetCurrentTip, IsRosterCurrent, NewReadBarrier,
 	// CheckCaughtUp, CheckTipCurrent, GetPauseDuration and GetSeed. Their inputs hold times, so a copy that
 	// is no longer updated soon confirms nothing.
 	Node  *Node

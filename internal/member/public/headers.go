@@ -26,13 +26,16 @@ type headerDigest struct {
 	previousHash, hash ledger.Hash
 	namedRounds        uint32
 	// A header with isClosing has the participantCount of its predecessor.
-	participantCount int
-	isClosing        bool
+	participantCount      int
+	isClosing             bool
+	nextConfigurationHash ledger.Hash
 }
 
 func (h headerHistory) appendHeader(header *ledger.Header) headerHistory {
 	copy(h.latest[1:], h.latest[:])
-	h.latest[0], h.schedule = headerDigest{header.Height, header.Round, header.PreviousHash, header.Hash(), admission.GetNamedRounds(header), int(header.ParticipantCount), header.IsClosing()}, h.schedule.Append(header)
+	h.latest[0], h.schedule = headerDigest{
+		header.Height, header.Round, header.PreviousHash, header.Hash(), admission.GetNamedRounds(header), int(header.ParticipantCount), header.IsClosing(), header.NextConfigurationHash,
+	}, h.schedule.Append(header)
 	if header.IsClosing() {
 		h.latest[0].participantCount = h.latest[1].participantCount
 	}

@@ -53,6 +53,7 @@ type linkState struct {
 	attendedRounds     []uint64
 	acceptedRounds     []uint64
 	reports            groupReports
+	roster             rosterEvidence
 	groups             [ledger.GroupCount]GroupHealth
 	traffic            trafficTotals
 	alarms             []Alarm
@@ -71,6 +72,8 @@ func (l *links) publishState() {
 		hasDuplicateReport: l.duplicate.hasReport(), isDuplicateUnknown: l.history.isDuplicateUnknown(), latePartsDuration: slices.Max(l.latePartsDurations[:]),
 	}
 	state.machineFlags = l.getMachineFlags()
+	newest := &l.headers.getNewestHeaders(l.chain.getState()).latest[0]
+	state.roster = rosterEvidence{newest.height, newest.nextConfigurationHash}
 	for group := range uint8(ledger.GroupCount) {
 		health := l.pool.getGroupHealth(group, l.host.Now())
 		health.MissCount, health.IsPaused = l.history.countMisses(group), l.monitor.pausedGroups&(1<<group) != 0

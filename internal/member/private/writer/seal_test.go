@@ -52,6 +52,9 @@ func TestRecordIsRefusedWithAStaleRoster(t *testing.T) {
 	h.expectRefusal(mailbox.ErrBehind, "still members", newRecord("new", "member-1"))
 	testutil.RequireEqual(t, "ID of a repetition", h.submitAll(newRecord("earlier", "member-1"))[0], id)
 	h.submitEntry("public", "")
+	h.writer.isRosterCurrent = func(ledger.Tip) bool { return true }
+	h.submitAll(newRecord("new", "member-1"))
+	h.expectRefusal(mailbox.ErrBehind, "still members", newRecord("for a stranger", "other"))
 }
 
 func TestQueuedRecordFollowsARotation(t *testing.T) {

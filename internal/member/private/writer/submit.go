@@ -24,10 +24,11 @@ type intake struct {
 	tracker  *tracker
 	sender   *sender
 
-	getCurrentTip func() (ledger.Tip, error)
-	getTime       func() time.Time
-	startTime     time.Time
-	isPaused      func() bool
+	getCurrentTip   func() (ledger.Tip, error)
+	getTime         func() time.Time
+	startTime       time.Time
+	isPaused        func() bool
+	isRosterCurrent func(ledger.Tip) bool
 }
 
 // Submit makes all submissions durable, or none, and returns their statuses. A repeated
@@ -194,13 +195,13 @@ func explainRefusal(created *outbox.Request, result *past, revocation error, fou
 	return found.refusal
 }
 
-// selectParties checks the recipients in the ledger's latest configuration. In a pause, the latest
-// known one suffices.
+// selectParties checks the recipients in the ledger's latest configuration. In a pause, or if only
+// contents are missing, the latest known one suffices to accept a record.
 func (c *intakeCall) selectParties(recipients []string) (parties, error) {
 	tip, tipErr := c.getCurrentTip()
 	if tipErr != nil {
 		tipErr = fmt.Errorf("%w; it does not know whether the recipients are still members", tipErr)
-		if !c.isPaused() {
+		if !c.isPaused() && (c.isRosterCurrent == nil || !c.isRosterCurrent(tip)) {
 			return parties{}, tipErr
 		}
 	}

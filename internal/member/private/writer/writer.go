@@ -49,6 +49,8 @@ type Options struct {
 	Keyring *config.Keyring
 	// GetCurrentTip returns the ledger's latest tip, or an error that matches mailbox.ErrBehind.
 	GetCurrentTip func() (ledger.Tip, error)
+	// IsRosterCurrent, if not nil, reports whether the configuration of a tip that is behind is the latest all the same.
+	IsRosterCurrent func(ledger.Tip) bool
 	// IsPaused, if not nil, reports whether rounds are paused because a group has no quorum.
 	IsPaused func() bool
 	// GetArchive returns the archive of sent records. It is nil, or returns nil, without one.
@@ -129,7 +131,7 @@ func Open(o Options) (*Writer, error) {
 	w.decider = &decider{outbox: box, keys: keys, roster: members, coverage: coverage, migrated: migrated, tracker: w.tracker, sender: w.sender}
 	w.intake = &intake{
 		outbox: box, keys: keys, roster: members, coverage: coverage, tracker: w.tracker, sender: w.sender,
-		getCurrentTip: o.GetCurrentTip, getTime: o.Now, startTime: o.Now(), isPaused: o.IsPaused,
+		getCurrentTip: o.GetCurrentTip, getTime: o.Now, startTime: o.Now(), isPaused: o.IsPaused, isRosterCurrent: o.IsRosterCurrent,
 	}
 	if o.OrderRecordsWithoutKey == nil && box.IsUpgraded() {
 		o.OrderRecordsWithoutKey = new(true)
