@@ -76,6 +76,9 @@ func (s *Session) admitPart(kind node.Kind, header protocol.SubmissionHeader) (t
 	lastRound := protocol.GetOpenRound(configuration, now.Add(configuration.Parameters.RoundDuration/4))
 	if kind == protocol.KindLatePart {
 		s.recordLag(header)
+		if header.Height > s.header.Height {
+			w.fanout.stripes.dropStripes(s.connection, header.Height)
+		}
 		s.header, s.arrivalTime, s.isUnanswered = header, now, true
 		s.arrivalRound = min(lastRound, max(header.Round, configuration.RoundAt(now)))
 		s.arrivalOffset = now.Sub(configuration.RoundStart(s.arrivalRound))

@@ -73,6 +73,9 @@ func (w *Worker) AddBlock(block *ledger.Block) (hadEntries bool) {
 		next.content = newSharedContent(parameters, header.Round, announcement.EncodeContent(block))
 	}
 	if next.content != nil {
+		w.mutex.Lock()
+		next.content.height = header.Height
+		w.mutex.Unlock()
 		announcement.ContentID = next.content.ID
 		next.announcement = announcement.Encode(parameters.GetAttemptCount())
 	}

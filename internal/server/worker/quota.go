@@ -15,7 +15,9 @@ const maxCopyCount = 3
 // sharedContent is a content with its recipients. The worker's mutex guards it.
 type sharedContent struct {
 	*delivery.Content
-	round      uint64
+	round uint64
+	// height is 0 until the content's block is certified.
+	height     uint64
 	copyCounts map[uint32]uint8
 }
 

@@ -59,3 +59,18 @@ func TestOnlyRequestsOfAnHonestMemberAreRegular(t *testing.T) {
 		testutil.RequireEqual(t, fmt.Sprintf("stripes of the expected class for %+v", test), f.countPendingStripes()[test.expected], 1)
 	}
 }
+
+func TestStripesOfBlocksThatTheMemberHasAreDropped(t *testing.T) {
+	f, header := newFanoutFixture(), protocol.SubmissionHeader{Stripe: delivery.Stripe{Count: 1}}
+	f.options.RequestStripes = func() {} // The link sends nothing.
+	session, connection := f.openSession(0)
+	for range 3 {
+		f.beginRound(session, header)
+		f.certifyRound()
+	}
+	header.Height = 2
+	f.beginRound(session, header)
+	connection.frames = nil
+	f.SendStripes()
+	testutil.RequireEqual(t, "stripes of the blocks 1 to 3 for a member at height 2", len(connection.frames), 1)
+}

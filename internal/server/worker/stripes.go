@@ -114,6 +114,16 @@ func (q *stripeQueue) dropContent(content *sharedContent) {
 	q.deleteStripes(func(stripe pendingStripe) bool { return stripe.content == content })
 }
 
+// dropStripes removes the stripes for connection of the blocks up to height, which its member has got elsewhere. A full
+// link would otherwise carry only such stripes, which are the oldest. The caller holds the worker's mutex.
+func (q *stripeQueue) dropStripes(connection node.Connection, height uint64) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.deleteStripes(func(stripe pendingStripe) bool {
+		return stripe.connection == connection && stripe.content.height != 0 && stripe.content.height <= height
+	})
+}
+
 func (q *stripeQueue) deleteStripes(isObsolete func(pendingStripe) bool) {
 	for class := range q.pending {
 		q.pending[class] = slices.DeleteFunc(q.pending[class], isObsolete)
