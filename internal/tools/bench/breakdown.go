@@ -97,9 +97,10 @@ func (r *Report) collectTraces() timeline.Run {
 	run, chain := timeline.Run{Configuration: configuration}, r.result.getLongestLedger()
 	firstRound := configuration.RoundAt(r.workload.startTime) + 1
 	lastRound := min(configuration.RoundAt(r.workload.getEndTime()), firstRound+maxTracedRoundCount-1)
-	for _, block := range chain.Blocks[:chain.FinalHeight] {
-		if firstRound <= block.Round && block.Round <= lastRound && r.window.contains(configuration.RoundStart(block.Round).Sub(r.workload.startTime)) {
-			run.Rounds = append(run.Rounds, block.Round)
+	for round := firstRound; round <= lastRound; round++ {
+		mayHaveBlock := len(r.result.Ledgers) == 0 || slices.ContainsFunc(chain.Blocks[:chain.FinalHeight], func(block blockRecord) bool { return block.Round == round })
+		if mayHaveBlock && r.window.contains(configuration.RoundStart(round).Sub(r.workload.startTime)) {
+			run.Rounds = append(run.Rounds, round)
 		}
 	}
 	for _, server := range r.servers {

@@ -77,9 +77,6 @@ func (v Violations) Err() error {
 
 // validate checks what checkRun relies on, and sorts Submissions by schedule index.
 func (r *result) validate(w *workload) error {
-	if len(r.Ledgers) == 0 {
-		return errors.New("no result has a ledger copy; the results of the first or the last member are required")
-	}
 	for _, chain := range r.Ledgers {
 		if chain.FinalHeight > uint64(len(chain.Blocks)) {
 			return fmt.Errorf("final_height is %d in a ledger copy of %d blocks", chain.FinalHeight, len(chain.Blocks))
@@ -105,7 +102,11 @@ func sortByIndex[T any](name string, records []T, count int, getIndex func(T) in
 	return nil
 }
 
+// getLongestLedger returns an empty copy if the results of the first and the last member are missing.
 func (r *result) getLongestLedger() ledgerCopy {
+	if len(r.Ledgers) == 0 {
+		return ledgerCopy{}
+	}
 	return slices.MaxFunc(r.Ledgers, func(a, b ledgerCopy) int { return len(a.Blocks) - len(b.Blocks) })
 }
 

@@ -187,6 +187,15 @@ func TestLowRateLatencyExcludesFrequentAuthors(t *testing.T) {
 	}
 }
 
+func TestRunWithoutALedgerCopyIsMeasuredButUnchecked(t *testing.T) {
+	w, r := newCorrectRun()
+	r.Ledgers = nil
+	report, err := newReport(testConfiguration, w, r, nil, Window{})
+	if err != nil || report.LatencyP99 != 1250 || report.VoidRounds != 0 || report.Violations != (Violations{Unchecked: len(r.Submissions) + len(r.Members)}) {
+		t.Errorf("newReport returned %+v and error %v, expected a p99 of 1250 ms, and every answer to be unchecked", report, err)
+	}
+}
+
 func TestWindowLimitsLatenciesButNotTheCheck(t *testing.T) {
 	w, r := newCorrectRun()
 	r.Submissions[3].SavedOffset += time.Second

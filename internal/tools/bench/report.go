@@ -131,7 +131,10 @@ func newReport(configuration *ledger.Configuration, w *workload, merged *result,
 			r.live = append(r.live, record)
 		}
 	}
-	admittedRate := r.measureBlocks(configuration, merged.getLongestLedger())
+	var admittedRate float64
+	if len(merged.Ledgers) > 0 {
+		admittedRate = r.measureBlocks(configuration, merged.getLongestLedger())
+	}
 	maxGap, gapEndOffset := findLongestGap(merged.Ledgers, w.plan.Duration)
 	r.MaxBlockGap = toMilliseconds(maxGap)
 	r.measureGapDrain(gapEndOffset, configuration.Parameters.RoundDuration)
