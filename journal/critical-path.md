@@ -134,6 +134,9 @@ Half of the authors waited over 5 s at some time, mostly for their node to accep
 The code shows why a member can stay behind, though no trace does. A resent block, and every block for a member at its third worker or at another group's, is surplus and gets only the link time that is left. After a second timeout, a member takes
 its blocks from another group for 64 rounds, which is 32 s. A worker keeps surplus stripes for 8 rounds and sends the oldest first, even if the member has fetched that block from a replica meanwhile.
 
+Two changes followed, and **neither has run on the machines.** A node accepts records while a certified header, at most 12 blocks ahead, names its configuration and the groups confirm that height. That could bring such a run's p99 near 6.6 s.
+And a worker drops the queued stripes of blocks that their member reports to have.
+
 ## Not built
 
 | Idea | Why not |
