@@ -30,7 +30,7 @@ The even spreading of stripes over the gap is gone.
 
 ## What each step gained
 
-`TestServiceTargets`, near members. Each row adds to the previous one, and the seeds were used for tuning. Commit e6f5041f has the version of the ninth row, and its parents have earlier ones.
+`TestServiceTargets`, near members. Each row adds to the previous one, and the seeds were used for tuning. Commit 5c364b27 has the version of the ninth row, and its parents have earlier ones.
 
 | Version | p99 at 60%, s | Goodput at 30% | Emulated links at 60%: p99, s |
 | --- | --- | --- | ---: |
