@@ -2,11 +2,13 @@ package worker
 
 import (
 	"cmp"
+	"math"
 	"sync/atomic"
 	"time"
 
 	"meridian.example/meridian/internal/protocol"
 	"meridian.example/meridian/internal/protocol/admission"
+	"meridian.example/meridian/internal/protocol/capacity"
 	"meridian.example/meridian/ledger"
 )
 
@@ -49,6 +51,10 @@ type pace struct {
 	backlogEndTime, overloadEndTime time.Time
 	// overloadStartTime is zero, or the first sign of overload since the latest timely block.
 	overloadStartTime time.Time
+	// memberCount is the number of members that the latest list has expected.
+	memberCount int
+	// linkLoad is the time that the link needs for a round at its measured rate, in rounds, or 0.
+	linkLoad float64
 	// fallbackShift is the value for protocol.Report.
 	fallbackShift uint8
 }
@@ -117,9 +123,13 @@ func (w *Worker) computeRequest(number uint64, r *round) admission.Request {
 		// A stall between the servers looks the same, and no earlier round could correct a lead that it has inflated.
 		pipeline = min(pipeline, maxUnconfirmedPipeline+2*w.getLongestPipeline(now, true))
 	}
-	r.listTime = now
+	r.listTime, w.pace.memberCount = now, max(r.expectedCount, len(r.members))
 	delay := max(now.Sub(configuration.RoundStart(number))+pipeline, r.deliveryDelay-usualDeliveryDelay)
-	return w.schedule.ComputeRequest(configuration.Parameters.RoundDuration, number, delay, hasQueues)
+	request := w.schedule.ComputeRequest(configuration.Parameters.RoundDuration, number, delay, hasQueues)
+	if w.pace.linkLoad > 1 {
+		request.Gap = max(request.Gap, ledger.Gap(min(math.Ceil(2*w.pace.linkLoad)-2, float64(ledger.MaxGap))))
+	}
+	return request
 }
 
 // recordBlockTiming follows the extension of the schedule by header. The caller holds the mutex.
@@ -151,6 +161,10 @@ func (w *Worker) updateFallback(now time.Time) {
 		if delay, isSaturated := w.options.GetQueueDelay(); delay >= minQueueDelay {
 			w.pace.queueDelay, w.pace.isSaturated = delay, isSaturated
 		}
+	}
+	if load := w.fanout.stripes.measureLoad(capacity.GetNeed(w.identity.Configuration, float64(w.pace.memberCount)).LinkRate); load != w.pace.linkLoad {
+		w.pace.linkLoad = load
+		w.options.Recorder.Logger.Debug("link measured", "load_percent", int(100*load))
 	}
 	maxDelay := getMaxCollectDelay(w.identity.Configuration.Parameters)
 	for number, r := range w.rounds {
@@ -186,15 +200,6 @@ func (w *Worker) setFallback(now time.Time) {
 		w.pace.fallbackShift = 0
 	}
 	w.schedule = w.schedule.WithFallback(w.pace.fallbackShift)
-}
-
-// getSpreadDuration returns the least time over which the stripes of a block leave. While rounds
-// are left out, the link may lack its declared rate, and would drop the messages between servers too.
-func (w *Worker) getSpreadDuration() time.Duration {
-	if !w.schedule.IsPaced() || w.GetLinkRate() == 0 {
-		return 0
-	}
-	return time.Duration(w.schedule.GetGap().GetRounds() * float64(protocol.GetReportDeadline(w.identity.Configuration.Parameters)))
 }
 
 // RecordStall states that the process has just resumed. The parts that have arrived meanwhile are still unread.

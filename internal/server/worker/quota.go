@@ -40,8 +40,7 @@ func (s *Session) queueStripe(content *sharedContent, class stripeClass) {
 	}
 	s.queuedStripes, content.copyCounts[s.member] = appendBounded(s.queuedStripes, queued), copyCount+1
 	w.fanout.stripes.addStripe(class, pendingStripe{
-		connection: s.connection, content: content, round: content.round, body: content.EncodeStripe(queued.stripe), queueTime: w.options.Host.Now(),
-		spreadDuration: w.getSpreadDuration(),
+		connection: s.connection, content: content, round: content.round, body: content.EncodeStripe(queued.stripe),
 	})
 }
 

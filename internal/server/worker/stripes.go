@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -37,9 +38,6 @@ type pendingStripe struct {
 	content    *sharedContent
 	round      uint64
 	body       []byte
-	queueTime  time.Duration
-	// spreadDuration, unless 0, is the least time over which this stripe and all pending ones leave.
-	spreadDuration time.Duration
 }
 
 // stripeQueue spreads stripes over time. Each fits in its connection's congestion window,
@@ -54,9 +52,9 @@ type stripeQueue struct {
 	streams  streamSet
 	// summaries precede all stripes.
 	summaries summaryQueue
-	// pendingSize bytes leave no faster than evenly until spreadEnd.
-	pendingSize int
-	spreadEnd   time.Duration
+	meter     throughputMeter
+	// neededRate is the rate at which the link carries every round, in bytes per second.
+	neededRate float64
 	// nextTime is when the next stripe is due.
 	nextTime time.Duration
 	// isBusy is true if only the link's rate has ended the latest sendDueStripes.
@@ -88,10 +86,7 @@ func (q *stripeQueue) addStripe(class stripeClass, stripe pendingStripe) {
 		q.round = stripe.round
 		q.deleteStripes(func(old pendingStripe) bool { return old.round+delivery.MaxPendingCount < stripe.round })
 	}
-	if class == classRegular {
-		q.spreadEnd = stripe.queueTime + stripe.spreadDuration
-	}
-	q.pending[class], q.pendingSize = append(q.pending[class], stripe), q.pendingSize+len(stripe.body)
+	q.pending[class] = append(q.pending[class], stripe)
 }
 
 // dropContent removes the stripes of a candidate that was not decided.
@@ -102,12 +97,8 @@ func (q *stripeQueue) dropContent(content *sharedContent) {
 }
 
 func (q *stripeQueue) deleteStripes(isObsolete func(pendingStripe) bool) {
-	q.pendingSize = 0
 	for class := range q.pending {
 		q.pending[class] = slices.DeleteFunc(q.pending[class], isObsolete)
-		for _, stripe := range q.pending[class] {
-			q.pendingSize += len(stripe.body)
-		}
 	}
 }
 
@@ -132,30 +123,37 @@ func (q *stripeQueue) sendDueStripes(now time.Duration) (hasPending bool) {
 	for class := range classCount {
 		pending := q.pending[class]
 		for isOpen && len(pending) > 0 && q.nextTime <= now+burstInterval {
-			if isOpen = q.sendStripe(pending[0], now); isOpen {
+			if isOpen = q.sendStripe(pending[0], len(pending), now); isOpen {
 				pending[0], pending = pendingStripe{}, pending[1:]
 			}
 		}
 		q.pending[class], hasPending = pending, hasPending || len(pending) > 0
 	}
 	q.isBusy = isOpen && hasPending
+	pendingRound := uint64(math.MaxUint64)
+	if pending := q.pending[classRegular]; len(pending) > 0 {
+		pendingRound = pending[0].round
+	}
+	q.meter.update(pendingRound, now)
 	return hasPending
 }
 
 // sendStripe fails if the stripe would be a stream, and other streams fill the link.
-func (q *stripeQueue) sendStripe(stripe pendingStripe, now time.Duration) (isSent bool) {
+func (q *stripeQueue) sendStripe(stripe pendingStripe, pendingCount int, now time.Duration) (isSent bool) {
 	duration := q.getDuration(len(stripe.body))
 	if queue, isMeasurable := stripe.connection.(node.SendQueue); isMeasurable && duration > 0 {
-		if state := queue.GetSendState(); state.PacingRate == 0 {
+		state, slowdown := queue.GetSendState(), q.getSlowdown()
+		if state.PacingRate == 0 {
+			duration = time.Duration(float64(duration) * max(1, slowdown/probeFactor))
 			q.window.addStripe(queue, state, duration, now)
-		} else if q.streams.addStream(duration, min(1, state.PacingRate/(linkEfficiency*q.linkRate))) {
+		} else if q.streams.addStream(time.Duration(float64(duration)*slowdown), min(1, slowdown*state.PacingRate/(linkEfficiency*q.linkRate))) {
 			duration = 0
 		} else {
 			return false
 		}
+		q.meter.addStripe(stripe, queue, state, pendingCount, now)
 	}
-	q.nextTime += max(duration, max(q.spreadEnd-q.nextTime, 0)*time.Duration(len(stripe.body))/time.Duration(max(q.pendingSize, 1)))
-	q.pendingSize -= len(stripe.body)
+	q.nextTime += duration
 	stripe.connection.Send(node.Frame{Kind: protocol.KindStripe, Body: stripe.body, IsPublic: stripe.content != nil && stripe.content.IsEncrypted})
 	return true
 }
@@ -166,7 +164,36 @@ func (w *Worker) SendStripes() time.Duration {
 	if w.fanout.stripes.sendDueStripes(w.options.Host.Now()) {
 		return burstInterval
 	}
+	if w.fanout.stripes.isMeasuring() {
+		return stallCheckInterval
+	}
 	return time.Hour
+}
+
+var probeFactor = tune("PROBE", 2)
+
+func (q *stripeQueue) isMeasuring() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.meter.transfers) > 0
+}
+
+// getSlowdown returns the ratio of the declared to the measured rate, if that is too low for every round, and otherwise 1.
+func (q *stripeQueue) getSlowdown() float64 {
+	if q.meter.rate == 0 || q.meter.rate >= q.neededRate {
+		return 1
+	}
+	return max(1, linkEfficiency*q.linkRate/q.meter.rate)
+}
+
+// measureLoad takes neededRate, and returns its ratio to the measured rate, or 0.
+func (q *stripeQueue) measureLoad(neededRate float64) float64 {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.neededRate = neededRate; q.meter.rate == 0 {
+		return 0
+	}
+	return neededRate / q.meter.rate
 }
 
 // startStripes follows the queueing of stripes.

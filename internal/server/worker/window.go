@@ -33,11 +33,15 @@ type sentStripe struct {
 	stallTime, checkTime time.Duration
 }
 
-// addStripe precedes the sending of a stripe. It ignores a connection that is already
-// stalled, which shows a dead receiver and nothing about the link, and one whose system has not
-// counted even the bytes of its handshake.
+// isReceiving is false for a connection that is already stalled, which shows a dead receiver and nothing
+// about the link, and for one whose system has not counted even the bytes of its handshake.
+func isReceiving(state node.SendState) bool {
+	return state.AcknowledgedBytes > 0 && (state.PendingBytes == 0 || state.SilentDuration < time.Second)
+}
+
+// addStripe precedes the sending of a stripe.
 func (w *stallWindow) addStripe(queue node.SendQueue, state node.SendState, linkDuration, now time.Duration) {
-	if state.AcknowledgedBytes > 0 && (state.PendingBytes == 0 || state.SilentDuration < time.Second) {
+	if isReceiving(state) {
 		stallTime := now + min(state.MinRoundTrip, time.Second) + acknowledgmentDelay
 		w.sent = append(w.sent, sentStripe{queue, state.AcknowledgedBytes, linkDuration, stallTime, stallTime})
 	}
