@@ -182,7 +182,7 @@ func (l *links) getSchedule() *admission.Schedule {
 	if shift == 0 {
 		return schedule
 	}
-	return new(schedule.WithFallback(shift))
+	return new(schedule.WithFallback(shift).WithShortWindow())
 }
 
 // findNamedRounds returns the round and the named rounds of the oldest retained header at height or above.

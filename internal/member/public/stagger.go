@@ -7,6 +7,9 @@ import (
 	"meridian.example/meridian/ledger"
 )
 
+// goldenRatio is the fraction of that number in units of 2^-32. Its multiples are evenly spaced, also every n-th of them.
+const goldenRatio = 0x9e3779b9
+
 // sendOffsets are the times by which the parts of a submission precede their round's start.
 type sendOffsets struct{ earlyLead, lateLead time.Duration }
 
@@ -14,9 +17,9 @@ type sendOffsets struct{ earlyLead, lateLead time.Duration }
 // Parts that arrive faster than a worker's link carries them are lost, and TCP repeats them only
 // after 200 ms. All early parts precede all late parts, and on a fast link they also follow the
 // previous round's block. distance is the distance from the previous used round, which had previousLead.
-func computeSendOffsets(parameters ledger.Parameters, distance uint64, path pathEstimate, previousLead, latePartsDuration time.Duration, seed uint64) sendOffsets {
+func computeSendOffsets(parameters ledger.Parameters, distance uint64, path pathEstimate, previousLead, latePartsDuration time.Duration, index uint32) sendOffsets {
 	const positionCount, earlyToLateRatio = 1000, 4
-	duration, position := parameters.RoundDuration, time.Duration(seed>>32%positionCount)
+	duration, position := parameters.RoundDuration, time.Duration(uint64(index*goldenRatio)*positionCount>>32)
 	interval := time.Duration(distance) * duration
 	if distance > 1 && !path.isLong {
 		// The workers may have half of the capacity that they need, whatever they have declared.
@@ -33,7 +36,9 @@ func computeSendOffsets(parameters ledger.Parameters, distance uint64, path path
 	}
 	earlySpread := min(max(interval*35/100, earlyToLateRatio*lateSpread), interval-lateSpread-duration/8)
 	var margin time.Duration
-	if path.hasQueue {
+	if distance > 1 {
+		earlySpread = interval - lateSpread - time.Duration(tune("QUIET", 0.25)*float64(duration))
+	} else if path.hasQueue {
 		// A slow link needs longer for the early parts. The remaining spread suffices for all members.
 		margin = max(0, min(earlySpread*4/5, earlySpread-earlyToLateRatio*lateSpread))
 	}

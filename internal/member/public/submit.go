@@ -109,7 +109,7 @@ func (n *Node) scheduleEarlyParts(state *chainState, round uint64) {
 		parameters := configuration.Parameters
 		// A longer wait is for the queues to drain, or for a header that may change the round.
 		distance := min(next-round, max(2, state.getInterval()))
-		offsets := computeSendOffsets(parameters, distance, n.links.estimatePath(parameters), s.getLead(), n.links.state.Load().latePartsDuration, s.seed)
+		offsets := computeSendOffsets(parameters, distance, n.links.estimatePath(parameters), s.getLead(), n.links.state.Load().latePartsDuration, state.identity.index)
 		s.targetLead = offsets.lateLead
 		s.earlyTime.Store(configuration.RoundStart(next).Add(-offsets.earlyLead).UnixNano())
 	}
@@ -120,7 +120,7 @@ func (n *Node) prepareEarlyParts(state *chainState) error {
 	s, configuration, round := n.sender, state.tip.Configuration, n.sender.earlyRound
 	s.earlyRound = 0
 	// A step must not move the latest round's preparation time into the future.
-	lead := s.getLead() + clock.LimitCorrection(s.targetLead-s.getLead(), configuration.Parameters.RoundDuration/20)
+	lead := s.getLead() + clock.LimitCorrection(s.targetLead-s.getLead(), time.Duration(tune("STEP", 0.05)*float64(configuration.Parameters.RoundDuration)))
 	if configuration.RoundAt(n.clock.Now().Add(lead+getPrepareLead(configuration))) >= s.checkedRound {
 		s.lead.Store(int64(lead))
 	}

@@ -28,6 +28,12 @@ func (s Schedule) WithFallback(shift uint8) Schedule {
 	return s
 }
 
+// WithShortWindow returns s without the last third of the rounds that a timely latest header names.
+func (s Schedule) WithShortWindow() Schedule {
+	s.hasShortWindow = true
+	return s
+}
+
 // IsUsed reports whether members submit in round. A round that is not used is neither void nor missed.
 func (s *Schedule) IsUsed(round uint64) bool {
 	latest := &s.decisions[0]
@@ -40,6 +46,9 @@ func (s *Schedule) IsUsed(round uint64) bool {
 	if lastRound, distance := latest.getLastRound(), uint64(1)<<s.fallbackShift; round > lastRound {
 		// In an overload, the headers are more likely late than lost.
 		return distance == 1 || round%distance == 0 && round >= lastRound+distance+fallbackDelay
+	}
+	if s.hasShortWindow && latest == &s.decisions[0] && 3*(round-latest.round) > 2*uint64(bits.Len32(latest.namedRounds)) && !s.IsPaced() {
+		return false
 	}
 	return round == latest.round || latest.namedRounds>>(round-latest.round-1)&1 != 0
 }

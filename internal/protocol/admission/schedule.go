@@ -81,6 +81,7 @@ type Schedule struct {
 	decisions     [HistoryLength]decision
 	count         int
 	fallbackShift uint8
+	hasShortWindow bool
 	// rates[:rateCount] have consecutive heights, and begin at that of decisions[0].
 	rates     [RateHistoryLength]scheduledRate
 	rateCount int

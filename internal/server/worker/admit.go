@@ -85,6 +85,7 @@ func (s *Session) admitPart(kind node.Kind, header protocol.SubmissionHeader) (t
 		return nil, 0, nil
 	}
 	w.recordActivity(header.Round, now)
+	w.countPartSize(kind, now)
 	if header.Round <= w.closedRound {
 		if kind == protocol.KindLatePart && header.Round > s.countedRound {
 			s.countedRound = header.Round

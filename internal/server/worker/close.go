@@ -82,7 +82,7 @@ func (w *Worker) isRoundDue(number uint64, now time.Time) bool {
 	switch r := w.rounds[number]; {
 	case r != nil && r.arrivedCount < len(r.members) && now.Sub(w.pace.resumeTime).Abs() < parameters.ReleaseInterval:
 		return false
-	case number > w.pace.blockRound && w.IsRoundUsed(number) && w.isBacklogged(number, now):
+	case number > w.pace.blockRound && (w.IsRoundUsed(number) || r != nil && 2*len(r.members) > w.pace.memberCount) && w.isBacklogged(number, now):
 		return false
 	case elapsed >= protocol.GetLatestClose(parameters):
 		return true

@@ -82,7 +82,7 @@ func (w *Worker) IsRoundUsed(number uint64) bool { return w.schedule.IsUsed(numb
 func (w *Worker) isPaced() bool { return w.schedule.IsPaced() || w.pace.fallbackShift > 0 }
 
 // HasBacklog reports whether the parts of most members have recently waited in queues, or would if they were sent.
-func (w *Worker) HasBacklog() bool { return w.pace.hasBacklog || w.pace.isOverloadLasting() }
+func (w *Worker) HasBacklog() bool { return w.pace.hasBacklog || w.pace.isOverloadLasting() || w.pace.linkLoad > 1 }
 
 // isOverloadLasting reports whether signs of overload have outlasted a stall, without a timely block since.
 func (p *pace) isOverloadLasting() bool {
@@ -123,13 +123,22 @@ func (w *Worker) computeRequest(number uint64, r *round) admission.Request {
 		// A stall between the servers looks the same, and no earlier round could correct a lead that it has inflated.
 		pipeline = min(pipeline, maxUnconfirmedPipeline+2*w.getLongestPipeline(now, true))
 	}
-	r.listTime, w.pace.memberCount = now, max(r.expectedCount, len(r.members))
-	delay := max(now.Sub(configuration.RoundStart(number))+pipeline, r.deliveryDelay-usualDeliveryDelay)
-	request := w.schedule.ComputeRequest(configuration.Parameters.RoundDuration, number, delay, hasQueues)
-	if w.pace.linkLoad > 1 {
-		request.Gap = max(request.Gap, ledger.Gap(min(math.Ceil(2*w.pace.linkLoad)-2, float64(ledger.MaxGap))))
+	if r.listTime = now; r.hasQuorum {
+		w.pace.memberCount = max(r.latePartCount, len(r.members))
 	}
-	return request
+	delay := max(now.Sub(configuration.RoundStart(number))+pipeline, r.deliveryDelay-usualDeliveryDelay)
+	if load := w.pace.linkLoad; load > 1 {
+		// The block follows the uploads that are in progress.
+		delay = now.Sub(configuration.RoundStart(number)) + leadExtra
+		if next := w.rounds[number+1]; next != nil {
+			delay += time.Duration(load * float64(configuration.Parameters.RoundDuration) * (1 - float64(next.arrivedCount)/float64(max(1, w.pace.memberCount))) / 2)
+		}
+		return admission.Request{
+			Gap: ledger.Gap(min(math.Ceil(2*load*loadMargin)-2, float64(ledger.MaxGap))),
+			LeadRounds: uint8(min(math.Ceil(delay.Seconds()/configuration.Parameters.RoundDuration.Seconds()+1.25), ledger.MaxNamedDistance)),
+		}
+	}
+	return w.schedule.ComputeRequest(configuration.Parameters.RoundDuration, number, delay, hasQueues)
 }
 
 // recordBlockTiming follows the extension of the schedule by header. The caller holds the mutex.
@@ -173,12 +182,31 @@ func (w *Worker) updateFallback(now time.Time) {
 		}
 	}
 	w.pace.hasBacklog = now.Before(w.pace.backlogEndTime)
+	var holdTime time.Duration
+	if (w.pace.hasBacklog && !w.pace.isSaturated || w.pace.linkLoad > 1) && w.isOrdering(now) {
+		holdTime = w.options.Host.Now() + time.Second
+	}
+	w.fanout.stripes.holdUntil(holdTime)
 	previousShift, previous := w.pace.fallbackShift, w.schedule
 	w.setFallback(now)
 	if current := w.identity.Configuration.RoundAt(now); w.pace.fallbackShift < previousShift && current >= previous.GetLastNamedRound() {
 		// The members send nothing that a report could answer.
 		w.notifyMembers(previous.FindEarlierRound(current, protocol.MaxBacklogRounds), current+1, true)
 	}
+}
+
+var maxHold = time.Duration(tune("HOLD", 2) * float64(time.Second))
+var loadMargin = tune("MARGIN", 1.2)
+var leadExtra = time.Duration(tune("EXTRA", 0.5) * float64(time.Second))
+
+// isOrdering reports whether a round with a recent list has no block.
+func (w *Worker) isOrdering(now time.Time) bool {
+	for number, r := range w.rounds {
+		if number > w.pace.blockRound && now.Sub(r.listTime) < maxHold {
+			return true
+		}
+	}
+	return false
 }
 
 func (w *Worker) setFallback(now time.Time) {

@@ -4,7 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/protocol"
+	"meridian.example/meridian/internal/protocol/submission"
 	"meridian.example/meridian/internal/protocol/admission"
 	"meridian.example/meridian/ledger"
 )
@@ -49,6 +51,21 @@ func (w *Worker) recordActivity(partRound uint64, now time.Time) {
 	}
 }
 
+// countPartSize adds a part of kind to the rounds that have started and lack their quorum.
+func (w *Worker) countPartSize(kind node.Kind, now time.Time) {
+	configuration := w.identity.Configuration
+	for number, r := range w.rounds {
+		if r.hasQuorum || now.Before(configuration.RoundStart(number)) {
+			continue
+		}
+		if kind == protocol.KindEarlyPart {
+			r.receivedSize += submission.GetEarlySize(configuration.Parameters)
+		} else {
+			r.receivedSize += submission.GetLateSize(configuration.Parameters)
+		}
+	}
+}
+
 // getSilence returns the time since the start of r, the round number, or since the latest part for it or an earlier round.
 func (w *Worker) getSilence(number uint64, r *round, now time.Time) time.Duration {
 	return min(now.Sub(r.activityTime), now.Sub(w.identity.Configuration.RoundStart(number)))
@@ -69,6 +86,9 @@ func (w *Worker) countLatePart(header protocol.SubmissionHeader, now time.Time) 
 		return
 	}
 	r.hasQuorum, w.pace.collectedRound, w.pace.collectDelay = true, number, r.collectDelay
+	if r.collectDelay > 2*getMaxCollectDelay(w.identity.Configuration.Parameters) && !w.pace.isSaturated {
+		w.fanout.stripes.setMeasuredRate(float64(r.receivedSize) / r.collectDelay.Seconds())
+	}
 	// Three fifths of the quorum exceed a third of the members.
 	if index := len(r.blockAges) - 3*r.latePartCount/5 - 1; index >= 0 && len(r.blockAges) >= minQueueMemberCount {
 		slices.Sort(r.blockAges)

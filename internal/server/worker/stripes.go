@@ -53,6 +53,7 @@ type stripeQueue struct {
 	// summaries precede all stripes.
 	summaries summaryQueue
 	meter     throughputMeter
+	holdTime time.Duration
 	// neededRate is the rate at which the link carries every round, in bytes per second.
 	neededRate float64
 	// nextTime is when the next stripe is due.
@@ -123,6 +124,9 @@ func (q *stripeQueue) sendDueStripes(now time.Duration) (hasPending bool) {
 	for class := range classCount {
 		pending := q.pending[class]
 		for isOpen && len(pending) > 0 && q.nextTime <= now+burstInterval {
+			if isOpen = now >= q.holdTime || q.meter.hasStarted(pending[0].round); !isOpen {
+				break
+			}
 			if isOpen = q.sendStripe(pending[0], len(pending), now); isOpen {
 				pending[0], pending = pendingStripe{}, pending[1:]
 			}
@@ -171,6 +175,19 @@ func (w *Worker) SendStripes() time.Duration {
 }
 
 var probeFactor = tune("PROBE", 2)
+
+func (q *stripeQueue) setMeasuredRate(rate float64) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.meter.rate = rate
+}
+
+// holdUntil keeps the stripes back until the monotonic endTime.
+func (q *stripeQueue) holdUntil(endTime time.Duration) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.holdTime = endTime
+}
 
 func (q *stripeQueue) isMeasuring() bool {
 	q.mutex.Lock()

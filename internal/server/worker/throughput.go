@@ -55,6 +55,10 @@ func (m *throughputMeter) addStripe(stripe pendingStripe, queue node.SendQueue, 
 	}
 }
 
+func (m *throughputMeter) hasStarted(round uint64) bool {
+	return len(m.transfers) > 0 && m.transfers[len(m.transfers)-1].round >= round
+}
+
 // update polls the acknowledgments. The contents from pendingRound on have stripes that have not left.
 func (m *throughputMeter) update(pendingRound uint64, now time.Duration) {
 	if now < m.checkTime {
