@@ -149,6 +149,7 @@ func (s *simulation) measureOverload(target overloadTarget) (cost overloadCost) 
 	endTime := startTime + targetFaultDuration
 	s.runUntil(startTime - needDuration)
 	s.resetByteCounts()
+	s.traceLinks()
 	s.scheduleAt(startTime, func() {
 		s.logf("FAULT")
 		s.limitResources(s.listByRole(RoleReplica), target.listResources, target.fraction, endTime)
@@ -170,6 +171,7 @@ func (s *simulation) measureOverload(target overloadTarget) (cost overloadCost) 
 	var latencies []time.Duration
 	for _, r := range meter.requests {
 		latencies = append(latencies, r.saveTime-r.startTime)
+		s.logf("LAT %.1f %s at %.1f", (r.saveTime - r.startTime).Seconds(), r.author.name, r.startTime.Seconds())
 		if r.saveTime > startTime+onsetDuration && r.saveTime <= endTime+onsetDuration {
 			cost.goodput += float64(targetRequestInterval) / float64(targetFaultDuration)
 		}

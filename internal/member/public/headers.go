@@ -173,7 +173,7 @@ func (f *headerFollower) getFallbackShift() uint8 {
 		shifts[group] = f.fallbackShifts[group].Load()
 	}
 	slices.Sort(shifts[:])
-	return min(uint8(shifts[ledger.GroupCount/2]), admission.MaxFallbackShift)
+	return min(uint8(shifts[ledger.GroupCount/2]), admission.FloodShift)
 }
 
 // getSchedule returns the used rounds as the member knows them. It takes no lock.
@@ -182,7 +182,10 @@ func (l *links) getSchedule() *admission.Schedule {
 	if shift == 0 {
 		return schedule
 	}
-	return new(schedule.WithFallback(shift).WithShortWindow())
+	if shift == admission.FloodShift {
+		return new(schedule.WithFallback(shift).WithShortWindow())
+	}
+	return new(schedule.WithFallback(shift))
 }
 
 // findNamedRounds returns the round and the named rounds of the oldest retained header at height or above.

@@ -22,23 +22,24 @@ func computeSendOffsets(parameters ledger.Parameters, distance uint64, path path
 	duration, position := parameters.RoundDuration, time.Duration(uint64(index*goldenRatio)*positionCount>>32)
 	interval := time.Duration(distance) * duration
 	if distance > 1 && !path.isLong {
-		// The workers may have half of the capacity that they need, whatever they have declared.
-		latePartsDuration = interval
+		maxLead := protocol.GetMaxSendLead(parameters)
+		lateSpread := min(interval/3, maxLead)
+		lateLead := max(path.lead, min(path.lead+lateSpread*position/positionCount, maxLead))
+		earlySpread := interval - lateSpread - time.Duration(tune("QUIET", 0.1)*float64(duration))
+		return sendOffsets{earlyLead: max(lateLead+duration/25, path.lead + lateSpread + earlySpread*position/positionCount), lateLead: lateLead}
 	}
 	lateSpread := min(max(latePartsDuration, 0), interval/5, duration/3) * 9 / 8
 	if path.isLong {
 		// An early part takes several round trips, and would delay its late part. Directly behind the
 		// previous late part it has the most time, and reveals the loss of that one's last segment to TCP.
 		return sendOffsets{
-			earlyLead: previousLead + interval - parameters.SendWindow - duration/14,
+			earlyLead: previousLead + interval - parameters.SendWindow - duration/14 - (interval-duration)*position/positionCount,
 			lateLead:  min(path.lead+lateSpread, protocol.GetMaxSendLead(parameters)) - lateSpread*position/positionCount,
 		}
 	}
 	earlySpread := min(max(interval*35/100, earlyToLateRatio*lateSpread), interval-lateSpread-duration/8)
 	var margin time.Duration
-	if distance > 1 {
-		earlySpread = interval - lateSpread - time.Duration(tune("QUIET", 0.25)*float64(duration))
-	} else if path.hasQueue {
+	if path.hasQueue {
 		// A slow link needs longer for the early parts. The remaining spread suffices for all members.
 		margin = max(0, min(earlySpread*4/5, earlySpread-earlyToLateRatio*lateSpread))
 	}

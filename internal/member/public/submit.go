@@ -108,7 +108,7 @@ func (n *Node) scheduleEarlyParts(state *chainState, round uint64) {
 	if s.earlyRound != next {
 		parameters := configuration.Parameters
 		// A longer wait is for the queues to drain, or for a header that may change the round.
-		distance := min(next-round, max(2, state.getInterval()))
+		distance := min(next-round, max(2, n.links.getSchedule().GetGap().GetMaxDistance(), uint64(3*n.links.state.Load().latePartsDuration/parameters.RoundDuration)+1))
 		offsets := computeSendOffsets(parameters, distance, n.links.estimatePath(parameters), s.getLead(), n.links.state.Load().latePartsDuration, state.identity.index)
 		s.targetLead = offsets.lateLead
 		s.earlyTime.Store(configuration.RoundStart(next).Add(-offsets.earlyLead).UnixNano())
@@ -120,7 +120,7 @@ func (n *Node) prepareEarlyParts(state *chainState) error {
 	s, configuration, round := n.sender, state.tip.Configuration, n.sender.earlyRound
 	s.earlyRound = 0
 	// A step must not move the latest round's preparation time into the future.
-	lead := s.getLead() + clock.LimitCorrection(s.targetLead-s.getLead(), time.Duration(tune("STEP", 0.05)*float64(configuration.Parameters.RoundDuration)))
+	lead := s.getLead() + clock.LimitCorrection(s.targetLead-s.getLead(), configuration.Parameters.RoundDuration/20)
 	if configuration.RoundAt(n.clock.Now().Add(lead+getPrepareLead(configuration))) >= s.checkedRound {
 		s.lead.Store(int64(lead))
 	}
@@ -159,6 +159,8 @@ func (n *Node) beginRound(state *chainState, round uint64, now time.Time) error 
 		n.announceRound(0)
 		return nil
 	case !isUsed:
+		// The next used round is at least 0.3 rounds away even at the highest lead.
+		s.lead.Store(int64(max(s.getLead(), s.targetLead)))
 		n.announceRoundAfter(round)
 		return nil
 	case round == 0 || !isAwaited && now.Sub(configuration.RoundStart(round)) > configuration.Parameters.SubmissionDeadline:

@@ -24,7 +24,11 @@ func (s *Schedule) NameRounds(header *ledger.Header, roundDuration time.Duration
 		return
 	}
 	// A long gap names fewer rounds, so that its end takes effect as soon as that of a short one.
-	for count := uint64(bits.OnesCount32(named)); count < Lag && (count < 2 || request.Gap == 0 || uint64(bits.Len32(named)) < 2*window) && bits.Len32(named) < ledger.MaxNamedDistance; count++ {
+	count := uint64(bits.OnesCount32(named))
+	if request.Gap > 0 && previous.getMeanGap() == 0 {
+		count = 0
+	}
+	for ; count < Lag && (count < 2 || request.Gap == 0 || uint64(bits.Len32(named)) < 2*window) && bits.Len32(named) < ledger.MaxNamedDistance; count++ {
 		// With a fractional gap, the shorter and the longer distance alternate.
 		distance := (2 + uint64(request.Gap) + (header.Height+count)%2) / 2
 		named |= 1 << (min(max(uint64(bits.Len32(named))+distance, lead), ledger.MaxNamedDistance) - 1)

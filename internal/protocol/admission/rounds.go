@@ -10,6 +10,8 @@ import (
 const (
 	// MaxFallbackShift bounds the argument of WithFallback.
 	MaxFallbackShift = 3
+	// FloodShift is a request for MaxFallbackShift and for WithShortWindow.
+	FloodShift = MaxFallbackShift + 1
 	// fallbackDelay is the number of further rounds before the first fallback round of an overload.
 	fallbackDelay = 2
 	// expiryRounds is the number of used rounds, and of seconds, for which servers keep a round.
@@ -47,7 +49,7 @@ func (s *Schedule) IsUsed(round uint64) bool {
 		// In an overload, the headers are more likely late than lost.
 		return distance == 1 || round%distance == 0 && round >= lastRound+distance+fallbackDelay
 	}
-	if s.hasShortWindow && latest == &s.decisions[0] && 3*(round-latest.round) > 2*uint64(bits.Len32(latest.namedRounds)) && !s.IsPaced() {
+	if s.hasShortWindow && latest == &s.decisions[0] && 3*(round-latest.round) > uint64(bits.Len32(latest.namedRounds))+2 && !s.IsPaced() {
 		return false
 	}
 	return round == latest.round || latest.namedRounds>>(round-latest.round-1)&1 != 0

@@ -137,7 +137,7 @@ func (w *Worker) buildAuditList(number uint64, r *round) {
 	items, otherKeysCount := r.collection.Close(keys)
 	r.items, r.listSignatures = items, map[ledger.ServerID]ledger.Signature{}
 	w.mutex.Lock()
-	w.latePartsDuration = w.fanout.stripes.getDuration(len(r.members) * submission.GetLateSize(configuration.Parameters))
+	w.latePartsDuration = w.fanout.stripes.getMeasuredDuration(w.pace.memberCount * submission.GetLateSize(configuration.Parameters))
 	request := w.computeRequest(number, r)
 	w.mutex.Unlock()
 	r.list = &protocol.AuditList{
@@ -152,6 +152,7 @@ func (w *Worker) buildAuditList(number uint64, r *round) {
 			r.list.WitnessedHeight = max(r.list.WitnessedHeight, state.height)
 		}
 	}
+	w.logTmp(number, r)
 	w.listedCount = uint32(r.list.CountItems())
 	w.options.Recorder.Logger.Debug("round has its list", "round", number, "listed", w.listedCount, "expected", r.expectedCount, "early", len(r.members), "lead", request.LeadRounds, "queue_ms", w.pace.queueDelay.Milliseconds())
 	w.options.Recorder.CountShares(telemetry.ShareMalformed, max(0, r.arrivedCount-len(r.items)-otherKeysCount))

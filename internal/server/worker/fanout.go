@@ -196,7 +196,7 @@ func (s *Session) newReport(height uint64) protocol.Report {
 	return protocol.Report{
 		SendTime: w.options.Clock.Now().UnixNano(), Height: height, ArrivalTime: s.arrivalTime.UnixNano(), SubmissionRound: s.header.Round,
 		PausedGroups: w.pausedGroups, IsNextBlockSigned: w.isNextBlockSigned, IsDuplicate: s.isDuplicate,
-		LatePartsDuration: w.latePartsDuration, FallbackShift: w.pace.fallbackShift, Ejected: w.ejected,
+		LatePartsDuration: w.latePartsDuration, FallbackShift: w.pace.fallbackShift, Ejected: w.getReportedEjections(),
 	}
 }
 

@@ -53,6 +53,7 @@ type pace struct {
 	overloadStartTime time.Time
 	// memberCount is the number of members that the latest list has expected.
 	memberCount int
+	floodRound uint64
 	// linkLoad is the time that the link needs for a round at its measured rate, in rounds, or 0.
 	linkLoad float64
 	// fallbackShift is the value for protocol.Report.
@@ -127,15 +128,12 @@ func (w *Worker) computeRequest(number uint64, r *round) admission.Request {
 		w.pace.memberCount = max(r.latePartCount, len(r.members))
 	}
 	delay := max(now.Sub(configuration.RoundStart(number))+pipeline, r.deliveryDelay-usualDeliveryDelay)
-	if load := w.pace.linkLoad; load > 1 {
+	if load := max(1, w.pace.linkLoad); load > 1 || w.pace.floodRound > w.pace.blockRound && number >= w.pace.floodRound {
 		// The block follows the uploads that are in progress.
 		delay = now.Sub(configuration.RoundStart(number)) + leadExtra
-		if next := w.rounds[number+1]; next != nil {
-			delay += time.Duration(load * float64(configuration.Parameters.RoundDuration) * (1 - float64(next.arrivedCount)/float64(max(1, w.pace.memberCount))) / 2)
-		}
 		return admission.Request{
-			Gap: ledger.Gap(min(math.Ceil(2*load*loadMargin)-2, float64(ledger.MaxGap))),
-			LeadRounds: uint8(min(math.Ceil(delay.Seconds()/configuration.Parameters.RoundDuration.Seconds()+1.25), ledger.MaxNamedDistance)),
+			Gap: ledger.Gap(min(max(2, math.Ceil(2*load*loadMargin)-2), float64(ledger.MaxGap))),
+			LeadRounds: uint8(min(math.Ceil(delay.Seconds()/configuration.Parameters.RoundDuration.Seconds()+load), ledger.MaxNamedDistance)),
 		}
 	}
 	return w.schedule.ComputeRequest(configuration.Parameters.RoundDuration, number, delay, hasQueues)
@@ -181,6 +179,19 @@ func (w *Worker) updateFallback(now time.Time) {
 			w.pace.backlogEndTime = endTime
 		}
 	}
+	for number, r := range w.rounds {
+		elapsed, missingCount := now.Sub(w.identity.Configuration.RoundStart(number)), r.expectedCount-len(r.members)
+		if r.isChecked || elapsed < maxDelay/3 {
+			continue
+		}
+		r.isChecked = true
+		r.isCongested = 8*missingCount > r.expectedCount && !r.hasQuorum && r.expectedCount >= minQueueMemberCount && now.Sub(r.activityTime) < overloadMemory &&
+			!w.pace.isSaturated && now.Sub(w.pace.resumeTime) > maxDelay
+		if r.isCongested && float64(missingCount) > floodShare*float64(r.expectedCount) && !w.schedule.IsPaced() && number <= w.schedule.GetLastNamedRound() {
+			w.pace.floodRound, w.pace.backlogEndTime = number, now.Add(overloadMemory)
+			w.options.Recorder.Logger.Debug("flood", "round", number)
+		}
+	}
 	w.pace.hasBacklog = now.Before(w.pace.backlogEndTime)
 	var holdTime time.Duration
 	if (w.pace.hasBacklog && !w.pace.isSaturated || w.pace.linkLoad > 1) && w.isOrdering(now) {
@@ -192,12 +203,14 @@ func (w *Worker) updateFallback(now time.Time) {
 	if current := w.identity.Configuration.RoundAt(now); w.pace.fallbackShift < previousShift && current >= previous.GetLastNamedRound() {
 		// The members send nothing that a report could answer.
 		w.notifyMembers(previous.FindEarlierRound(current, protocol.MaxBacklogRounds), current+1, true)
+	} else if w.pace.fallbackShift == admission.FloodShift && previousShift != admission.FloodShift {
+		w.notifyMembers(previous.FindEarlierRound(current, protocol.MaxBacklogRounds), current+2, false)
 	}
 }
 
 var maxHold = time.Duration(tune("HOLD", 2) * float64(time.Second))
-var loadMargin = tune("MARGIN", 1.2)
-var leadExtra = time.Duration(tune("EXTRA", 0.5) * float64(time.Second))
+var loadMargin = tune("MARGIN", 0.92)
+var leadExtra = time.Duration(tune("EXTRA", 1.0) * float64(time.Second))
 
 // isOrdering reports whether a round with a recent list has no block.
 func (w *Worker) isOrdering(now time.Time) bool {
@@ -209,6 +222,13 @@ func (w *Worker) isOrdering(now time.Time) bool {
 	return false
 }
 
+func (w *Worker) getReportedEjections() protocol.ServerSet {
+	if w.pace.fallbackShift == admission.FloodShift || w.pace.floodRound > w.pace.blockRound {
+		return protocol.ServerSet{}
+	}
+	return w.ejected
+}
+
 func (w *Worker) setFallback(now time.Time) {
 	overdueRound := protocol.GetOverdueRound(w.identity.Configuration, now)
 	isOverdue := w.getLongestPipeline(now, false) > 0 && w.schedule.FindNextRound(w.pace.blockRound) <= overdueRound || w.schedule.FindNextRound(w.closedRound) <= overdueRound
@@ -216,8 +236,13 @@ func (w *Worker) setFallback(now time.Time) {
 		w.pace.overloadStartTime, w.pace.overloadEndTime = cmp.Or(w.pace.overloadStartTime, now), endTime
 	}
 	switch parameters := w.identity.Configuration.Parameters; {
+	case w.pace.floodRound > w.pace.blockRound && (w.pace.hasBacklog || now.Before(w.pace.overloadEndTime)) && !w.schedule.IsPaced():
+		w.pace.fallbackShift = admission.FloodShift
 	case now.Before(w.pace.overloadEndTime):
 		w.pace.fallbackShift = admission.MaxFallbackShift
+	case w.pace.linkLoad > 1 && w.pausedGroups == 0:
+		w.pace.fallbackShift = admission.GetFallbackShift(uint64(math.Ceil(w.pace.linkLoad * loadMargin * 0.9)))
+		w.pace.fallbackShift = max(1, w.pace.fallbackShift)
 	case w.pace.collectDelay > getMaxCollectDelay(parameters) && w.pace.collectedRound > w.pace.blockRound:
 		// The rounds are lost, and the next ones would be too. Only a timely one shows that the overload has ended.
 		w.pace.fallbackShift = admission.GetFallbackShift(2 + uint64(w.pace.collectDelay/parameters.RoundDuration))
@@ -236,3 +261,5 @@ func (w *Worker) RecordStall() {
 	defer w.mutex.Unlock()
 	w.pace.resumeTime = w.options.Clock.Now()
 }
+
+var floodShare = tune("FLOOD", 0.375)

@@ -86,7 +86,7 @@ func (w *Worker) countLatePart(header protocol.SubmissionHeader, now time.Time) 
 		return
 	}
 	r.hasQuorum, w.pace.collectedRound, w.pace.collectDelay = true, number, r.collectDelay
-	if r.collectDelay > 2*getMaxCollectDelay(w.identity.Configuration.Parameters) && !w.pace.isSaturated {
+	if maxDelay := getMaxCollectDelay(w.identity.Configuration.Parameters); r.isCongested && r.collectDelay > maxDelay {
 		w.fanout.stripes.setMeasuredRate(float64(r.receivedSize) / r.collectDelay.Seconds())
 	}
 	// Three fifths of the quorum exceed a third of the members.
@@ -109,6 +109,9 @@ func (w *Worker) countExpectedMembers(number uint64, r *round) int {
 			if session.header.Round >= firstRound && session.header.ConfigurationSequence != protocol.ProbeSequence {
 				r.expectedCount++
 			}
+		}
+		if w.pace.linkLoad > 1 && 2*r.expectedCount < w.pace.memberCount {
+			r.expectedCount = w.pace.memberCount
 		}
 	}
 	return r.expectedCount

@@ -29,6 +29,7 @@ type round struct {
 	collectDelay                 time.Duration
 	// receivedSize is the size of all parts that the worker has received in that time.
 	receivedSize int
+	isChecked, isCongested bool
 	// blockAges has, for each of those parts whose member lacked a block, the age of the oldest such block.
 	// Over a third of the members lacked a block of age deliveryDelay.
 	blockAges     []time.Duration

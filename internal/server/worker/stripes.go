@@ -54,8 +54,6 @@ type stripeQueue struct {
 	summaries summaryQueue
 	meter     throughputMeter
 	holdTime time.Duration
-	// neededRate is the rate at which the link carries every round, in bytes per second.
-	neededRate float64
 	// nextTime is when the next stripe is due.
 	nextTime time.Duration
 	// isBusy is true if only the link's rate has ended the latest sendDueStripes.
@@ -174,12 +172,12 @@ func (w *Worker) SendStripes() time.Duration {
 	return time.Hour
 }
 
-var probeFactor = tune("PROBE", 2)
+var probeFactor = tune("PROBE", 99)
 
 func (q *stripeQueue) setMeasuredRate(rate float64) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.meter.rate = rate
+	q.meter.addSample(rate)
 }
 
 // holdUntil keeps the stripes back until the monotonic endTime.
@@ -197,17 +195,23 @@ func (q *stripeQueue) isMeasuring() bool {
 
 // getSlowdown returns the ratio of the declared to the measured rate, if that is too low for every round, and otherwise 1.
 func (q *stripeQueue) getSlowdown() float64 {
-	if q.meter.rate == 0 || q.meter.rate >= q.neededRate {
+	if q.meter.rate == 0 || q.meter.rate >= q.meter.neededRate {
 		return 1
 	}
 	return max(1, linkEfficiency*q.linkRate/q.meter.rate)
+}
+
+func (q *stripeQueue) getMeasuredDuration(byteCount int) time.Duration {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return time.Duration(float64(q.getDuration(byteCount)) * q.getSlowdown())
 }
 
 // measureLoad takes neededRate, and returns its ratio to the measured rate, or 0.
 func (q *stripeQueue) measureLoad(neededRate float64) float64 {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.neededRate = neededRate; q.meter.rate == 0 {
+	if q.meter.neededRate = neededRate; q.meter.rate == 0 {
 		return 0
 	}
 	return neededRate / q.meter.rate

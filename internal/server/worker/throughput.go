@@ -22,8 +22,8 @@ type sampledStripe struct {
 	// endOffset is the connection's count of bytes with the stripe, and position that of the content's stripes.
 	endOffset uint64
 	position  int
-	// Both times are monotonic. acknowledgmentTime is 0 until the receiver has the whole stripe.
-	sendTime, acknowledgmentTime time.Duration
+	// acknowledgmentTime is monotonic, and 0 until the receiver has the whole stripe.
+	roundTrip, acknowledgmentTime time.Duration
 }
 
 // transfer is the fan-out of one content.
@@ -41,7 +41,19 @@ type throughputMeter struct {
 	checkTime time.Duration
 	// rate is the result for the latest content, in bytes per second, or 0.
 	rate float64
+	// neededRate is the rate at which the link carries every round.
+	neededRate float64
 }
+
+// addSample smooths the rate of a slow link, unless the link has clearly recovered.
+func (m *throughputMeter) addSample(rate float64) {
+	if m.rate > 0 && m.rate < m.neededRate && rate < recoveryFactor*m.neededRate {
+		rate = (2*m.rate + rate) / 3
+	}
+	m.rate = rate
+}
+
+var recoveryFactor = tune("REC", 1.25)
 
 // addStripe precedes the sending of a stripe, which is one of pendingCount. queue may be nil.
 func (m *throughputMeter) addStripe(stripe pendingStripe, queue node.SendQueue, state node.SendState, pendingCount int, now time.Duration) {
@@ -51,7 +63,7 @@ func (m *throughputMeter) addStripe(stripe pendingStripe, queue node.SendQueue, 
 	t := &m.transfers[len(m.transfers)-1]
 	t.sentSize, t.sentCount, t.endTime = t.sentSize+len(stripe.body), t.sentCount+1, now
 	if t.sentCount%t.sampleInterval == 0 && isReceiving(state) && state.MinRoundTrip <= maxProbedRoundTrip {
-		t.samples = append(t.samples, sampledStripe{queue: queue, endOffset: state.AcknowledgedBytes + state.PendingBytes + uint64(len(stripe.body)), position: t.sentSize, sendTime: now})
+		t.samples = append(t.samples, sampledStripe{queue: queue, endOffset: state.AcknowledgedBytes + state.PendingBytes + uint64(len(stripe.body)), position: t.sentSize, roundTrip: state.MinRoundTrip})
 	}
 }
 
@@ -80,7 +92,7 @@ func (m *throughputMeter) update(pendingRound uint64, now time.Duration) {
 		}
 		rate, isComplete := t.computeRate()
 		if isComplete {
-			m.rate = rate
+			m.addSample(rate)
 		}
 		return isComplete
 	})
@@ -89,17 +101,11 @@ func (m *throughputMeter) update(pendingRound uint64, now time.Duration) {
 // computeRate returns the median rate up to the acknowledged samples among the last two thirds, once those are
 // half. A third of the members can thus neither delay the result nor lower it much.
 func (t *transfer) computeRate() (rate float64, isComplete bool) {
-	minDelay := maxProbedRoundTrip * 2
-	for _, s := range t.samples {
-		if s.acknowledgmentTime != 0 {
-			minDelay = min(minDelay, s.acknowledgmentTime-s.sendTime)
-		}
-	}
 	var rates []float64
 	samples := t.samples[len(t.samples)/3:]
 	for _, s := range samples {
 		if s.acknowledgmentTime != 0 {
-			rates = append(rates, float64(s.position)/max(s.acknowledgmentTime-t.startTime-minDelay*3/4, burstInterval).Seconds())
+			rates = append(rates, float64(s.position)/max(s.acknowledgmentTime-t.startTime-2*s.roundTrip, burstInterval).Seconds())
 		}
 	}
 	if 2*len(rates) < len(samples) {

@@ -61,6 +61,7 @@ type rateController struct {
 	// demand is in bytes per second, as of demandTime.
 	demand     float64
 	demandTime time.Duration
+	maxFrameSize int
 	// busyTime is the time since which frames have been waiting, or 0.
 	busyTime time.Duration
 	// decreaseTime keeps one congestion event from lowering the rate twice. growthTime is the end of growthPause.
@@ -73,8 +74,19 @@ type rateController struct {
 
 func (c *rateController) recordDemand(size int, now time.Duration) {
 	c.demand = c.demand*math.Exp(-(now-c.demandTime).Seconds()/demandWindow.Seconds()) + float64(size)/demandWindow.Seconds()
-	c.demandTime, c.busyTime = now, cmp.Or(c.busyTime, now)
+	c.demandTime, c.busyTime, c.maxFrameSize = now, cmp.Or(c.busyTime, now), max(size, c.maxFrameSize-c.maxFrameSize/16)
 }
+
+// getWindowRate returns the least rate of a client, which sends only in windows.
+func (c *rateController) getWindowRate(now time.Duration) float64 {
+	rate := float64(c.maxFrameSize) / windowDuration.Seconds()
+	if c.busyTime != 0 && now-c.busyTime > 2*windowDuration {
+		rate *= 2
+	}
+	return min(rate, maxRate)
+}
+
+const windowDuration = 180 * time.Millisecond
 
 func (c *rateController) measureQueueDelay(transitTime, now time.Duration) time.Duration {
 	if now >= c.transitPeriodEnd+transitPeriod || c.transitPeriodEnd == 0 {

@@ -134,7 +134,11 @@ func (s *Session) FillBurst(buffer []byte, now, interval time.Duration) (burst B
 		return burst, s.nextBurstTime, nil
 	}
 	burst.SegmentSize = b.shardSize + shardOverhead
-	size := int(s.controller.rate * BurstInterval.Seconds())
+	rate := s.controller.rate
+	if s.isClient {
+		rate = max(rate, s.controller.getWindowRate(now))
+	}
+	size := int(rate * BurstInterval.Seconds())
 	for range min(max(size/burst.SegmentSize, minBurstLength), (MaxBurstSize-ReportSize)/burst.SegmentSize, maxBurstLength-1, len(b.unsent)) {
 		index := b.unsent[0]
 		if burst.Data, err = s.appendDatagram(burst.Data, shard{b.geometry, b.id, int(index), b.shards[index]}.appendBody); err != nil {
@@ -143,7 +147,7 @@ func (s *Session) FillBurst(buffer []byte, now, interval time.Duration) (burst B
 		b.unsent, b.sentCount, s.lastShardNumber = b.unsent[1:], b.sentCount+1, s.lastSequenceNumber
 		s.recordDatagram(sentDatagram{s.lastSequenceNumber, index, b, now})
 	}
-	s.nextBurstTime = max(s.nextBurstTime, now) + time.Duration(float64(len(burst.Data))/s.controller.rate*float64(time.Second))
+	s.nextBurstTime = max(s.nextBurstTime, now) + time.Duration(float64(len(burst.Data))/rate*float64(time.Second))
 	return burst, 0, nil
 }
 
