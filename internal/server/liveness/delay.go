@@ -18,6 +18,8 @@ const (
 	// saturatedDelay is the least delay of queues if the processors have no idle time. The kernel favors a
 	// server's short steps, so its heartbeats stay timely while other work waits.
 	saturatedDelay = 500 * time.Millisecond
+	// retransmissionDelay is the least delay of a heartbeat that TCP has had to repeat.
+	retransmissionDelay = 150 * time.Millisecond
 	// backlogTimeout covers several retransmission timeouts in a row.
 	backlogTimeout = 4 * time.Second
 	// loadLifetime is how long a peer's load counts. It outlasts the peer's liveness, because an
@@ -48,6 +50,8 @@ type pathDelay struct {
 	// latest is the delay of the latest heartbeat.
 	latest time.Duration
 	peak   peak
+	// retransmissionTime is when a heartbeat last arrived after retransmissionDelay or more.
+	retransmissionTime time.Duration
 	// meanSample belongs to the healthMonitor.
 	meanSample time.Duration
 }
@@ -63,6 +67,9 @@ func (p *peer) recordDelay(heartbeat *protocol.Heartbeat, now time.Duration) {
 	sample := max(d.latest, now-p.receiveTime-HeartbeatInterval)
 	if heartbeat.Sent.Incarnation == p.latest.Sent.Incarnation && sample < maxFailureTimeout {
 		d.peak.addSample(min(sample, maxFailureTimeout/2), now)
+		if sample >= retransmissionDelay {
+			d.retransmissionTime = now
+		}
 	}
 }
 
@@ -132,7 +139,19 @@ func (d *Detector) GetQueueDelay() (delay time.Duration, isSaturated bool) {
 // SetOverload takes the signs of overload that heartbeats miss: the parts of most members wait in
 // queues, or the processors have no idle time.
 func (d *Detector) SetOverload(hasBacklog, isSaturated bool) {
-	d.hasBacklog, d.isSaturated = hasBacklog, isSaturated
+	d.hasBacklog, d.isSaturated = hasBacklog || d.isLinkLossy(), isSaturated
+}
+
+// isLinkLossy reports whether the heartbeats of most peers are late, and some still arrive. That
+// precedes the overdue parts of a full link by up to a round, and a partition delivers none.
+func (d *Detector) isLinkLossy() bool {
+	now, lateCount := d.source.Now(), 0
+	for _, p := range d.peers {
+		if p.delay.retransmissionTime > max(0, now-2*FailureTimeout) {
+			lateCount++
+		}
+	}
+	return lateCount >= 2 && d.computeTypicalValue(func(p *peer) time.Duration { return p.getCurrentDelay(now) }) >= retransmissionDelay
 }
 
 // isLive extends the timeout of p while members' parts fill the link, which then drops heartbeats too.
