@@ -56,6 +56,8 @@ type SendState struct {
 	// SilentDuration is the time since the latest acknowledgment.
 	SilentDuration time.Duration
 	MinRoundTrip   time.Duration
+	// InputAge is the time since the latest data of the peer has reached this machine, or 0 if that is unknown.
+	InputAge time.Duration
 	// HasParity is true if the frames travel as datagrams with parity, so that a light loss delays none.
 	// The peer's process then acknowledges them, and AcknowledgedBytes is 0.
 	HasParity bool

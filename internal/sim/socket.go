@@ -204,7 +204,7 @@ func (c *socket) GetSendState() node.SendState {
 	t := &c.packets
 	return node.SendState{
 		IsConnected: c.peer != nil, AcknowledgedBytes: t.acknowledgedBytes, PendingBytes: t.queuedBytes - t.acknowledgedBytes,
-		SilentDuration: c.owner.sim.now - max(t.acknowledgmentTime, t.receiveTime), MinRoundTrip: c.getRoundTrip(),
+		SilentDuration: c.owner.sim.now - max(t.acknowledgmentTime, t.receiveTime), MinRoundTrip: c.getRoundTrip(), InputAge: c.owner.sim.now - t.receiveTime + 1,
 	}
 }
 

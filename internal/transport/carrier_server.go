@@ -133,6 +133,8 @@ type serverCarrier struct {
 	remoteIP netip.Addr
 	// pacingRate is that of the session at its latest burst.
 	pacingRate atomic.Int64
+	// inputTime is dataTime for callers without the mutex.
+	inputTime atomic.Int64
 
 	// The carrier's mutex guards the fields below. secret is nil once it has started the session, which
 	// makes the channels and the timer, or once the connection has ended.
@@ -177,6 +179,7 @@ func (c *serverCarrier) receiveDatagram(data []byte, source *datagram.Address, s
 		}
 		if len(data) != datagram.ReportSize {
 			c.dataTime = c.arrivalTime
+			c.inputTime.Store(int64(c.dataTime))
 		}
 		if reportTime := arrivalTime + firstReportDelay; c.reportTime == 0 || c.reportTime > reportTime {
 			c.reportTime = reportTime
@@ -288,7 +291,10 @@ func (c *serverCarrier) notifyFrames() { sendSignal(c.frameSignals) }
 
 // getSendState has no acknowledgments, because a member reports only when it sends.
 func (c *serverCarrier) getSendState() node.SendState {
-	return node.SendState{IsConnected: true, HasParity: true, PacingRate: float64(c.pacingRate.Load()), MinRoundTrip: c.connection.socket.getSendState().MinRoundTrip}
+	return node.SendState{
+		IsConnected: true, HasParity: true, PacingRate: float64(c.pacingRate.Load()), MinRoundTrip: c.connection.socket.getSendState().MinRoundTrip,
+		InputAge: getMonotonicTime() - time.Duration(c.inputTime.Load()),
+	}
 }
 
 func (c *serverCarrier) releaseSocket() {

@@ -105,6 +105,7 @@ func (s *socket) getSendState() (state node.SendState) {
 			state = node.SendState{
 				IsConnected: true, AcknowledgedBytes: info.Bytes_acked, PendingBytes: uint64(pendingBytes),
 				SilentDuration: time.Duration(info.Last_ack_recv) * time.Millisecond, MinRoundTrip: time.Duration(info.Min_rtt) * time.Microsecond,
+				InputAge: time.Duration(info.Last_data_recv+1) * time.Millisecond,
 			}
 		}
 	})

@@ -75,3 +75,9 @@ func (l *links) estimatePath(parameters ledger.Parameters) pathEstimate {
 	defer l.mutex.Unlock()
 	return l.history.estimatePath(parameters)
 }
+
+func (l *links) hasPendingDatagrams() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.ContainsFunc(l.history.listLatest(1), func(sent submittedRound) bool { return sent.hasParity })
+}

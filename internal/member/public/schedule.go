@@ -48,6 +48,7 @@ type sender struct {
 	// lead is how long before a round its late parts start to leave, and earlyTime is the ledger time, in Unix
 	// nanoseconds, at which the latest early parts leave.
 	lead, earlyTime atomic.Int64
+	isRepairWindow bool
 	// hasSubmitted is true if the latest Tick has sent late parts.
 	hasSubmitted bool
 	// The times are monotonic. maintenanceTime is 0 before the first Tick, and sendTime is 0

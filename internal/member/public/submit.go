@@ -58,7 +58,10 @@ func (n *Node) scheduleSend(windowTime time.Time, window time.Duration) error {
 func (n *Node) sendParts(state *chainState) {
 	s := n.sender
 	wasStalled := n.options.Host.Now()-s.sendWindowEnd > state.tip.Configuration.Parameters.ReleaseInterval/2
-	s.sendTime = 0
+	if s.sendTime = 0; s.isRepairWindow {
+		s.isRepairWindow = false
+		return
+	}
 	if s.shares.lateParts[0] == nil {
 		n.links.sendEarlyParts(s.shares, wasStalled)
 		return
@@ -162,6 +165,9 @@ func (n *Node) beginRound(state *chainState, round uint64, now time.Time) error 
 		// The next used round is at least 0.3 rounds away even at the highest lead.
 		s.lead.Store(int64(max(s.getLead(), s.targetLead)))
 		n.announceRoundAfter(round)
+		if s.isRepairWindow = n.links.hasPendingDatagrams(); s.isRepairWindow {
+			return n.scheduleSend(configuration.RoundStart(round).Add(-s.getLead()), configuration.Parameters.SendWindow)
+		}
 		return nil
 	case round == 0 || !isAwaited && now.Sub(configuration.RoundStart(round)) > configuration.Parameters.SubmissionDeadline:
 		return nil

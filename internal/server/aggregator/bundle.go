@@ -82,6 +82,9 @@ func (a *Aggregator) hasEnoughLists(r *round) bool {
 	if uint64(computeRequest(slices.Collect(maps.Values(r.lists))).LeadRounds) > protocol.GetAttemptWindow(parameters.RoundDuration) || a.GetSchedule().IsPaced() {
 		// Most workers are overloaded, so the others get a multiple of their delay.
 		timeout = max(minOverloadTimeout, parameters.RoundDuration, r.majorityTime.Sub(deadline)*5/2)
+		if !a.GetSchedule().IsPaced() && computeRequest(slices.Collect(maps.Values(r.lists))).Gap > 0 {
+			timeout = max(timeout, 2*minOverloadTimeout)
+		}
 	}
 	return lacksOnlyDispensable || waitDuration > timeout
 }

@@ -64,6 +64,7 @@ func (s *Session) admitPart(kind node.Kind, header protocol.SubmissionHeader) (t
 		return nil, 0, fmt.Errorf("member %d submitted before the welcome frame", s.member)
 	}
 	configuration, now := w.identity.Configuration, w.options.Clock.Now()
+	s.frameTime = now
 	member := &configuration.Members[s.member]
 	if member.Revoked || member.PublicKey != s.key {
 		return nil, 0, fmt.Errorf("key %s of member %d is no longer in the roster", s.key, s.member)

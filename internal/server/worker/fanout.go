@@ -193,6 +193,7 @@ func (w *Worker) visitRecipients(round uint64, visit func(*Session)) {
 
 func (s *Session) newReport(height uint64) protocol.Report {
 	w := s.worker
+	s.reportedShift = w.pace.fallbackShift
 	return protocol.Report{
 		SendTime: w.options.Clock.Now().UnixNano(), Height: height, ArrivalTime: s.arrivalTime.UnixNano(), SubmissionRound: s.header.Round,
 		PausedGroups: w.pausedGroups, IsNextBlockSigned: w.isNextBlockSigned, IsDuplicate: s.isDuplicate,

@@ -54,6 +54,7 @@ type pace struct {
 	// memberCount is the number of members that the latest list has expected.
 	memberCount int
 	floodRound uint64
+	reportedShift uint8
 	// linkLoad is the time that the link needs for a round at its measured rate, in rounds, or 0.
 	linkLoad float64
 	// fallbackShift is the value for protocol.Report.
@@ -124,11 +125,9 @@ func (w *Worker) computeRequest(number uint64, r *round) admission.Request {
 		// A stall between the servers looks the same, and no earlier round could correct a lead that it has inflated.
 		pipeline = min(pipeline, maxUnconfirmedPipeline+2*w.getLongestPipeline(now, true))
 	}
-	if r.listTime = now; r.hasQuorum {
-		w.pace.memberCount = max(r.latePartCount, len(r.members))
-	}
+	r.listTime = now
 	delay := max(now.Sub(configuration.RoundStart(number))+pipeline, r.deliveryDelay-usualDeliveryDelay)
-	if load := max(1, w.pace.linkLoad); load > 1 || w.pace.floodRound > w.pace.blockRound && number >= w.pace.floodRound {
+	if load := w.pace.linkLoad; load > 1 {
 		// The block follows the uploads that are in progress.
 		delay = now.Sub(configuration.RoundStart(number)) + leadExtra
 		return admission.Request{
@@ -146,7 +145,7 @@ func (w *Worker) recordBlockTiming(header *ledger.Header) {
 	p.blockRound, p.blocks[header.Height%admission.HistoryLength] = header.Round, blockArrival{header.Height, now}
 	p.pipelines = [...]time.Duration{0, p.pipelines[0]}
 	if r := w.rounds[header.Round]; r != nil && !r.listTime.IsZero() {
-		p.pipelines[0] = now.Sub(r.listTime)
+		p.pipelines[0], p.memberCount = now.Sub(r.listTime), max(r.expectedCount, len(r.members))
 	}
 	if !w.schedule.IsPaced() && configuration.RoundAt(now) < w.schedule.GetLastNamedRound()-1 {
 		p.overloadStartTime = time.Time{}
@@ -179,32 +178,53 @@ func (w *Worker) updateFallback(now time.Time) {
 			w.pace.backlogEndTime = endTime
 		}
 	}
-	for number, r := range w.rounds {
-		elapsed, missingCount := now.Sub(w.identity.Configuration.RoundStart(number)), r.expectedCount-len(r.members)
-		if r.isChecked || elapsed < maxDelay/3 {
-			continue
-		}
-		r.isChecked = true
-		r.isCongested = 8*missingCount > r.expectedCount && !r.hasQuorum && r.expectedCount >= minQueueMemberCount && now.Sub(r.activityTime) < overloadMemory &&
-			!w.pace.isSaturated && now.Sub(w.pace.resumeTime) > maxDelay
-		if r.isCongested && float64(missingCount) > floodShare*float64(r.expectedCount) && !w.schedule.IsPaced() && number <= w.schedule.GetLastNamedRound() {
-			w.pace.floodRound, w.pace.backlogEndTime = number, now.Add(overloadMemory)
-			w.options.Recorder.Logger.Debug("flood", "round", number)
-		}
-	}
+	w.checkCongestion(now)
 	w.pace.hasBacklog = now.Before(w.pace.backlogEndTime)
 	var holdTime time.Duration
 	if (w.pace.hasBacklog && !w.pace.isSaturated || w.pace.linkLoad > 1) && w.isOrdering(now) {
 		holdTime = w.options.Host.Now() + time.Second
 	}
 	w.fanout.stripes.holdUntil(holdTime)
-	previousShift, previous := w.pace.fallbackShift, w.schedule
 	w.setFallback(now)
-	if current := w.identity.Configuration.RoundAt(now); w.pace.fallbackShift < previousShift && current >= previous.GetLastNamedRound() {
-		// The members send nothing that a report could answer.
-		w.notifyMembers(previous.FindEarlierRound(current, protocol.MaxBacklogRounds), current+1, true)
-	} else if w.pace.fallbackShift == admission.FloodShift && previousShift != admission.FloodShift {
-		w.notifyMembers(previous.FindEarlierRound(current, protocol.MaxBacklogRounds), current+2, false)
+	if w.pace.fallbackShift != w.pace.reportedShift {
+		// Members that leave out rounds send nothing that a report could answer.
+		w.pace.reportedShift = w.pace.fallbackShift
+		w.notifyOfFallback()
+	}
+}
+
+func (w *Worker) notifyOfFallback() {
+	for _, s := range w.sessions {
+		if submitter := w.submitters[s.member]; s.reportedShift != w.pace.fallbackShift && (submitter == s || submitter == nil && s.arrivalRound > 0) {
+			s.sendSummary(s.newReport(w.height), new(certifiedBlock), classRegular)
+		}
+	}
+}
+
+func (w *Worker) checkCongestion(now time.Time) {
+	configuration := w.identity.Configuration
+	number, delay := configuration.RoundAt(now), getMaxCollectDelay(configuration.Parameters)
+	r := w.rounds[number]
+	if r == nil || r.isChecked || now.Sub(configuration.RoundStart(number)) < delay/3 {
+		return
+	}
+	r.isChecked = true
+	if r.hasQuorum || r.expectedCount < minQueueMemberCount || w.pace.isSaturated || now.Sub(w.pace.resumeTime) < delay {
+		return
+	}
+	count := 0
+	for member, session := range w.submitters {
+		if _, hasEarlyPart := r.members[member]; !hasEarlyPart {
+			if age := session.getSendState().InputAge; age > 0 && age < configuration.Parameters.RoundDuration && now.Sub(session.frameTime) > age+5*time.Millisecond {
+				count++
+			}
+		}
+	}
+	r.isCongested = 8*count > r.expectedCount
+	if r.isCongested && float64(r.expectedCount-len(r.members)) > floodShare*float64(r.expectedCount) && !w.schedule.IsPaced() && number <= w.schedule.GetLastNamedRound() {
+		w.pace.floodRound, w.pace.backlogEndTime = number, now.Add(2*overloadMemory)
+		w.fanout.stripes.assumeSlow()
+		w.options.Recorder.Logger.Debug("flood", "round", number)
 	}
 }
 

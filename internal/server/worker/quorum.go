@@ -31,6 +31,9 @@ func (w *Worker) getMaxSilence(r *round) time.Duration {
 	if lacksMostParts && len(w.submitters) >= minQueueMemberCount {
 		silence = max(silence, parameters.RoundDuration, 3*getMaxCollectDelay(parameters))
 	}
+	if w.pace.linkLoad > 1 {
+		silence = max(silence, parameters.RoundDuration*5/4)
+	}
 	if !r.hasQuorum && w.isOverloaded() {
 		silence = max(silence, maxOverloadSilence)
 	}

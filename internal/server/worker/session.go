@@ -32,6 +32,8 @@ type Session struct {
 	preferenceRank int
 	// isLatePartDue belongs to the caller of HandleFrame, and needs no mutex.
 	isLatePartDue bool
+	reportedShift uint8
+	frameTime time.Time
 	// countedRound is the latest round whose quorum counts a late part of this session.
 	countedRound uint64
 	// announcedHeight is the highest block that the session has been sent, and resentHeight the highest from resendBlocks.

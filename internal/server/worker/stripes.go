@@ -174,6 +174,14 @@ func (w *Worker) SendStripes() time.Duration {
 
 var probeFactor = tune("PROBE", 99)
 
+func (q *stripeQueue) assumeSlow() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if m := &q.meter; m.rate == 0 || m.rate >= m.neededRate {
+		m.rate, m.isAssumed = m.neededRate/2, true
+	}
+}
+
 func (q *stripeQueue) setMeasuredRate(rate float64) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()

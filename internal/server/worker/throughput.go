@@ -41,16 +41,17 @@ type throughputMeter struct {
 	checkTime time.Duration
 	// rate is the result for the latest content, in bytes per second, or 0.
 	rate float64
+	isAssumed bool
 	// neededRate is the rate at which the link carries every round.
 	neededRate float64
 }
 
 // addSample smooths the rate of a slow link, unless the link has clearly recovered.
 func (m *throughputMeter) addSample(rate float64) {
-	if m.rate > 0 && m.rate < m.neededRate && rate < recoveryFactor*m.neededRate {
+	if !m.isAssumed && m.rate > 0 && m.rate < m.neededRate && rate < recoveryFactor*m.neededRate {
 		rate = (2*m.rate + rate) / 3
 	}
-	m.rate = rate
+	m.rate, m.isAssumed = rate, false
 }
 
 var recoveryFactor = tune("REC", 1.25)
