@@ -128,11 +128,12 @@ func (w *Worker) computeRequest(number uint64, r *round) admission.Request {
 	r.listTime = now
 	delay := max(now.Sub(configuration.RoundStart(number))+pipeline, r.deliveryDelay-usualDeliveryDelay)
 	if load := w.pace.linkLoad; load > 1 {
+		load = getInterval(load)
 		// The block follows the uploads that are in progress.
 		delay = now.Sub(configuration.RoundStart(number)) + leadExtra
 		return admission.Request{
-			Gap: ledger.Gap(min(max(2, math.Ceil(2*load*loadMargin)-2), float64(ledger.MaxGap))),
-			LeadRounds: uint8(min(math.Ceil(delay.Seconds()/configuration.Parameters.RoundDuration.Seconds()+load), ledger.MaxNamedDistance)),
+			Gap: ledger.Gap(min(math.Ceil(2*load)-2, float64(ledger.MaxGap))),
+			LeadRounds: uint8(min(math.Ceil(delay.Seconds()/configuration.Parameters.RoundDuration.Seconds()+max(w.pace.linkLoad, load*1.5-1.5)), ledger.MaxNamedDistance)),
 		}
 	}
 	return w.schedule.ComputeRequest(configuration.Parameters.RoundDuration, number, delay, hasQueues)
@@ -229,8 +230,15 @@ func (w *Worker) checkCongestion(now time.Time) {
 }
 
 var maxHold = time.Duration(tune("HOLD", 2) * float64(time.Second))
-var loadMargin = tune("MARGIN", 0.92)
+var loadMargin = tune("MARGIN", 1.25)
 var leadExtra = time.Duration(tune("EXTRA", 1.0) * float64(time.Second))
+
+func getInterval(load float64) float64 {
+	if load <= 2.15 {
+		return 2
+	}
+	return load * loadMargin
+}
 
 // isOrdering reports whether a round with a recent list has no block.
 func (w *Worker) isOrdering(now time.Time) bool {
@@ -261,8 +269,7 @@ func (w *Worker) setFallback(now time.Time) {
 	case now.Before(w.pace.overloadEndTime):
 		w.pace.fallbackShift = admission.MaxFallbackShift
 	case w.pace.linkLoad > 1 && w.pausedGroups == 0:
-		w.pace.fallbackShift = admission.GetFallbackShift(uint64(math.Ceil(w.pace.linkLoad * loadMargin * 0.9)))
-		w.pace.fallbackShift = max(1, w.pace.fallbackShift)
+		w.pace.fallbackShift = admission.GetFallbackShift(uint64(math.Ceil(getInterval(w.pace.linkLoad)*0.8)))
 	case w.pace.collectDelay > getMaxCollectDelay(parameters) && w.pace.collectedRound > w.pace.blockRound:
 		// The rounds are lost, and the next ones would be too. Only a timely one shows that the overload has ended.
 		w.pace.fallbackShift = admission.GetFallbackShift(2 + uint64(w.pace.collectDelay/parameters.RoundDuration))

@@ -172,7 +172,7 @@ func (w *Worker) SendStripes() time.Duration {
 	return time.Hour
 }
 
-var probeFactor = tune("PROBE", 99)
+var probeFactor = tune("PROBE", 2)
 
 func (q *stripeQueue) assumeSlow() {
 	q.mutex.Lock()

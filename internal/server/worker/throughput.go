@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -23,7 +24,7 @@ type sampledStripe struct {
 	endOffset uint64
 	position  int
 	// acknowledgmentTime is monotonic, and 0 until the receiver has the whole stripe.
-	roundTrip, acknowledgmentTime time.Duration
+	dueTime, roundTrip, acknowledgmentTime time.Duration
 }
 
 // transfer is the fan-out of one content.
@@ -64,7 +65,7 @@ func (m *throughputMeter) addStripe(stripe pendingStripe, queue node.SendQueue, 
 	t := &m.transfers[len(m.transfers)-1]
 	t.sentSize, t.sentCount, t.endTime = t.sentSize+len(stripe.body), t.sentCount+1, now
 	if t.sentCount%t.sampleInterval == 0 && isReceiving(state) && state.MinRoundTrip <= maxProbedRoundTrip {
-		t.samples = append(t.samples, sampledStripe{queue: queue, endOffset: state.AcknowledgedBytes + state.PendingBytes + uint64(len(stripe.body)), position: t.sentSize, roundTrip: state.MinRoundTrip})
+		t.samples = append(t.samples, sampledStripe{queue: queue, endOffset: state.AcknowledgedBytes + state.PendingBytes + uint64(len(stripe.body)), position: t.sentSize, roundTrip: state.MinRoundTrip, dueTime: now + 2*state.MinRoundTrip + deliveryTimeout})
 	}
 }
 
@@ -103,14 +104,21 @@ func (m *throughputMeter) update(pendingRound uint64, now time.Duration) {
 // half. A third of the members can thus neither delay the result nor lower it much.
 func (t *transfer) computeRate() (rate float64, isComplete bool) {
 	var rates []float64
+	timelyCount := 0
 	samples := t.samples[len(t.samples)/3:]
 	for _, s := range samples {
 		if s.acknowledgmentTime != 0 {
+			if s.acknowledgmentTime <= s.dueTime {
+				timelyCount++
+			}
 			rates = append(rates, float64(s.position)/max(s.acknowledgmentTime-t.startTime-2*s.roundTrip, burstInterval).Seconds())
 		}
 	}
 	if 2*len(rates) < len(samples) {
 		return 0, false
+	}
+	if 2*timelyCount >= len(samples) {
+		return math.Inf(1), true
 	}
 	slices.Sort(rates)
 	return rates[len(rates)/2], true
