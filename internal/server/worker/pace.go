@@ -132,6 +132,10 @@ func (w *Worker) computeRequest(number uint64, r *round) admission.Request {
 		// A slow path between the servers may end at once, and the ledger then idles until the named round. If it lasts, the next lists ask for more.
 		request.LeadRounds = min(request.LeadRounds, uint8(admission.GetWindow(configuration.Parameters.RoundDuration))+1)
 	}
+	if w.fanout.stripes.getRegularBacklog() > 0 {
+		// The fan-out takes longer than a round at the declared rate. A lead beyond the window skips a round.
+		request.LeadRounds = max(request.LeadRounds, uint8(admission.GetWindow(configuration.Parameters.RoundDuration))+1)
+	}
 	return request
 }
 

@@ -107,6 +107,19 @@ func (q *stripeQueue) addStripe(class stripeClass, stripe pendingStripe) {
 	q.pending[class] = append(q.pending[class], stripe)
 }
 
+// getRegularBacklog returns the link time of the queued stripes of classRegular, without those of the latest round.
+func (q *stripeQueue) getRegularBacklog() time.Duration {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	byteCount := 0
+	for _, stripe := range q.pending[classRegular] {
+		if stripe.round < q.round {
+			byteCount += len(stripe.body)
+		}
+	}
+	return q.getDuration(byteCount)
+}
+
 // dropContent removes the stripes of a candidate that was not decided.
 func (q *stripeQueue) dropContent(content *sharedContent) {
 	q.mutex.Lock()
