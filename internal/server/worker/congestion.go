@@ -57,6 +57,9 @@ func (w *Worker) updateCongestion(now time.Time) {
 	previousLoad := c.load
 	w.fanout.stripes.useMeter(func(m *throughputMeter) {
 		m.neededRate = capacity.GetNeed(w.identity.Configuration, float64(c.memberCount)).LinkRate
+		if w.pace.isSaturated && !m.isAssumed {
+			m.rate = 0 // Busy processors slow the stripes too. They lose nothing, so the window of rounds applies.
+		}
 		c.load, m.isYielding = m.getLoad(), isOrdering && w.IsLinkOverloaded()
 	})
 	if c.load != previousLoad {
