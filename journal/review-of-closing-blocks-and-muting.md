@@ -60,6 +60,13 @@ All of this is argued from the code.
 - `HandleList` records a list as timely before it verifies the signature. Another server could thus change whether an ejected worker with few members is awaited.
 - `round_replaced` needs the recovery to read the succession's block. A member that skips it by a checkpoint relies on the rules for skipped blocks, which we did not follow through.
 
+## The fixes, and what was run
+
+The reviewer also wrote the fixes of findings 1, 3 and 4, so this review does not cover them. Finding 2 is open, and so is the argued bound of one member in 13, which has no test.
+
+With the meter's fix, the simulator's tests passed, apart from most planted bugs, which were not run. Near members on links at 60% had a p99 of 6.0, 9.2, 13.2 and 19.8 s in the four seeds of their test, which permits exactly those two misses.
+The fixes of shares passed the tests of the archive, the inbox and the API. That of the failover had only unit tests, and it removed the fault "hung private process" from the test of several machines.
+
 ## Not covered
 
 The election by stolen time and the other changes of `server/liveness`, the datagram sessions, the replay filter of the machine link, the replication of subscriptions, the cold archive and the benchmark. Of documents and uploads we read
