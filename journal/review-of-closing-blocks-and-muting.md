@@ -71,3 +71,22 @@ The fixes of shares passed the tests of the archive, the inbox and the API. That
 
 The election by stolen time and the other changes of `server/liveness`, the datagram sessions, the replay filter of the machine link, the replication of subscriptions, the cold archive and the benchmark. Of documents and uploads we read
 the API's handlers and the archive's import, and not the writer's transfers or the verifier of disclosures. No timing was measured, no real process was run, and no model was checked.
+
+## A second review, of the fixes and of three changes for full links
+
+Another language model, which wrote none of them, read these seven commits. It ran only one check of the archive's encoding, so all else is argued. It found no new leak, no lost record and no reason to revert one.
+
+| Commit | What held | What remains |
+| --- | --- | --- |
+| a45be42d, records accepted on certified headers | Only the intake changes. A repetition after a lost outbox or a second node is still decided after the barrier, the decider still fails a revoked recipient, and a refusal that needs the current tip stays 503. Known forks and old bounds fail the check. The evidence reaches the private process in the snapshot. | No test has the two processes, or a lost outbox during such a lag. |
+| e1fecf66, dropped stripes | The input is the member's verified tip, which is public, and only its own connection loses stripes. | The gain is not measured. Each late part with a new height scans the whole queue under the worker's mutex. |
+| 26ee62b7, bound on ejections | Failed servers are always ejected, and one running server can always be. The link rate is a median. | Only a unit test has run it. |
+| b4ea1056, first fan-out | Later stripes open no transfer. | A stall of 100 ms now ends a content's measurement, and surplus alone shows no full link. The test of links at 60% has no miss to spare, so an unrelated change can fail it. |
+| d73a5d6b and 4945406c, shares | No chunk can take an imported blob's key, and adopted content survives a purge of the sharer. | An author's bare record that arrives *before* a complete share still hides the content. A superseded copy with a link appears twice in its target's `acknowledged_by` or `corrected_by`. Shared records that earlier builds stored no longer decode, so such an archive counts as damaged; no release has shares. |
+| 1049cfca, failover on probe errors | No duration sets the flag any more. The manual and the known issues say that a hung leader is not replaced. | See below. |
+
+**The tests that replace the fault "hung private process" are less strict than the remaining promises.** Its expectation of a failover was the leak, and had to go. But a hang must still lose and duplicate nothing, cause no failover,
+and end when the process resumes or the operator stops that machine. No test of several machines stops only the private process now. The new unit test covers the error counter, and would pass if the timeout were put back into `NewFlagUpdater`.
+The fault should return: stop the leader's private process for over 15 s, expect no takeover, then resume it or kill the machine, and check the records.
+
+**One cost is undocumented.** A follower whose private process or disk hangs no longer has `FlagFailed`, so it can win the next failover, and block changes although a healthy machine runs.
