@@ -88,5 +88,6 @@ Another language model, which wrote none of them, read these seven commits. It r
 **The tests that replace the fault "hung private process" are less strict than the remaining promises.** Its expectation of a failover was the leak, and had to go. But a hang must still lose and duplicate nothing, cause no failover,
 and end when the process resumes or the operator stops that machine. No test of several machines stops only the private process now. The new unit test covers the error counter, and would pass if the timeout were put back into `NewFlagUpdater`.
 The fault should return: stop the leader's private process for over 15 s, expect no takeover, then resume it or kill the machine, and check the records.
+`TestOnlyErrorsOfAPrivateHalfReplaceItsLeader` has since got that fault, with the resumption.
 
-**One cost is undocumented.** A follower whose private process or disk hangs no longer has `FlagFailed`, so it can win the next failover, and block changes although a healthy machine runs.
+**One cost was undocumented,** and is now a known issue. A follower whose private process or disk hangs no longer has `FlagFailed`, so it can win the next failover, and block changes although a healthy machine runs.

@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -89,6 +90,17 @@ var leaderFaults = []leaderFault{
 
 // privateHalfFaults leave the leader's public process running, so that the servers see nothing.
 var privateHalfFaults = []leaderFault{
+	{"hung private process", func(m *memberTest, index int) func() {
+		// Private load can cause the same, so the servers must see no failover. The duration exceeds the heartbeat's timeout.
+		const hangDuration = 15 * time.Second
+		privatePID, leaderCount := m.Machines[index].ListPIDs()[1], m.countLogLines(machineCount, newLeaderMessage)
+		m.requireSuccess(syscall.Kill(privatePID, syscall.SIGSTOP))
+		time.Sleep(hangDuration)
+		newLeaderCount := m.countLogLines(machineCount, newLeaderMessage) - leaderCount
+		m.requireSuccess(syscall.Kill(privatePID, syscall.SIGCONT))
+		testutil.RequireEqual(m, "log lines about a new leader during the hang", newLeaderCount, 0)
+		return func() {}
+	}},
 	{"failing disk", func(m *memberTest, index int) func() {
 		path := m.Machines[index].DataDirectory
 		m.requireSuccess(os.Rename(path, path+".moved"))
@@ -182,7 +194,7 @@ func TestMemberOutlivesEachOfItsMachines(t *testing.T) {
 	}
 }
 
-func TestLeaderWithAFailedPrivateHalfIsReplaced(t *testing.T) {
+func TestOnlyErrorsOfAPrivateHalfReplaceItsLeader(t *testing.T) {
 	testutil.SkipIfShort(t)
 	if runtime.GOOS != "linux" {
 		t.Skip("a member has a private process only on Linux")
