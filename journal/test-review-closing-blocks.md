@@ -5,9 +5,9 @@ The process tests' changes against chance failures have [their own](test-review-
 
 A fault test's limits, timing, workload or seed may not be loosened to land a change, and a wrong test needs a successor that is as strict.
 
-**Method.** The review read the changes of tests, checkers, planted bugs and expected failures from 96963fdf to 31539a62, and searched the simulator, the history checker and `test/adversary` for unchanged assertions that a new kind of block satisfies.
+**Method.** The review read the changes of tests, checkers, planted bugs and expected failures from 96963fdf to 9877ef41, and searched the simulator, the history checker and `test/adversary` for unchanged assertions that a new kind of block satisfies.
 No model case changed. It read `test/machines` without running it. Of `test/{operations,cluster,member,console,wire,faults}` it read only `TestSuccession` and the history checker.
-The figures are from its own runs of the simulator, which repeat exactly.
+The figures are from its own runs of the simulator, which repeat exactly. All its runs were at 4698e8f5 or before.
 
 ## Unchanged tests that had become looser
 
@@ -52,6 +52,10 @@ The [earlier list](test-review-protocol-4.md#looser-than-at-b02b658) still holds
 | A preemption after many others | After 1.5 s instead of 16.5 s | The expected value follows a new rule. `TestNetworkCannotRepeatPreemptionsFreely` is unchanged, but its cuts last 0.6 s. **Cuts of over 1.5 s can now repeat preemptions without a limit,** which took cuts of 16.5 s |
 | `TestForcedGapKeepsPaddingAndRaisesAlarms` | Four single entries instead of a batch | A batch leaves a write unused. All four must still be in the next block |
 | The benchmark's check | A copy of a record whose author has no result is `unchecked`, and a missing one at a lagging inbox counts as lag | Both still fail the run, under another name |
+
+One fault came and went. `TestLeaderWithAFailedPrivateHalfIsReplaced` lost its hung private process in 1049cfca, because that failover could show the member's load.
+Such a leader now blocks all changes until an operator stops it. That is a known issue **without an expected failure**, and no test checks the records after such a hang.
+The expected failure for the leak was deleted too. Its successor tests the count of errors, but not that a slow probe causes no failover.
 
 ## Expected failures
 
