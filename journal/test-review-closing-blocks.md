@@ -56,6 +56,7 @@ The [earlier list](test-review-protocol-4.md#looser-than-at-b02b658) still holds
 One fault came and went. `TestLeaderWithAFailedPrivateHalfIsReplaced` lost its hung private process in 1049cfca, because that failover could show the member's load.
 Such a leader now blocks all changes until an operator stops it. That is a known issue **without an expected failure**, and no test checks the records after such a hang.
 The expected failure for the leak was deleted too. Its successor tests the count of errors, but not that a slow probe causes no failover.
+After this review the fault returned in `TestOnlyErrorsOfAPrivateHalfReplaceItsLeader`, which expects no failover and checks the records. It fails with the timeout put back.
 
 ## Expected failures
 
