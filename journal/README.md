@@ -172,3 +172,4 @@ and later pages can replace it. [docs/](../docs) describes the product. All revi
 - [Review of the tests changed for closing blocks, muted members and full links](test-review-closing-blocks.md)
 - [Every warning, caveat and option](caveats.md)
 - [Trial by a new user](trial.md)
+- [Trial of the custody work](trial-of-custody-work.md)
