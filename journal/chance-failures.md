@@ -70,3 +70,8 @@ After that fix, one CI run passed all five suites in both tiers. We then repeate
 - The two tests of a second node assume that the first keeps its rank, which it loses after about 2 s without an answer. We never saw that.
 - `testHangingNode` has a limit of 5 s in real time, of which the console needs 2.5.
 - The console shows an outage's error for 3 s, and several subtests must poll within them.
+
+## A later failure
+
+`TestFirstNodeKeepsItsKeyAcrossWorkersUntilItFreezes` failed in one of the next four CI runs: the resumed node was still writable. Its log had the report of only one group, which raises the alarm that the test awaited.
+A node stands down only for two. The test now awaits that state, as it already did for the other node, so only the hang timeout bounds the second report. The failure was not reproduced.
