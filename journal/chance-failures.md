@@ -73,5 +73,8 @@ After that fix, one CI run passed all five suites in both tiers. We then repeate
 
 ## A later failure
 
-`TestFirstNodeKeepsItsKeyAcrossWorkersUntilItFreezes` failed in one of the next four CI runs: the resumed node was still writable. Its log had the report of only one group, which raises the alarm that the test awaited.
-A node stands down only for two. The test now awaits that state, as it already did for the other node, so only the hang timeout bounds the second report. The failure was not reproduced.
+`TestFirstNodeKeepsItsKeyAcrossWorkersUntilItFreezes` failed in one of the next five CI runs: the resumed node was still writable. **It is open.** One group's report raises the alarm that the test awaits, but a node stands down only for two.
+That is the likely cause. The log has only the alarm's onset, so it does not show whether a second report came, and a product bug is not excluded.
+
+Commit c73eb610 awaited the stand-down, and was in the fifth run. An independent review found it looser: only the hang timeout bounded the stand-down, and the other node's write no longer overlapped it. We undid it.
+The review proposes to save that entry first, to bound the wait in blocks, and to require that the resumed node makes no attempt and that each entry is saved once.

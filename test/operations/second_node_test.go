@@ -15,22 +15,9 @@ func (d *deployment) createCopyOfCarrier() {
 	d.copyFile("carrier/node.key", "copy/node.key")
 }
 
-// waitForStandDown needs the reports of two groups. That of one group already raises the alarm duplicate_key.
-func (d *deployment) waitForStandDown(name string) {
-	d.Helper()
-	d.waitUntil(func() error {
-		health, err := d.nodes[name].fetchText("/v1/health")
-		if err == nil && !strings.Contains(health, "was running first") {
-			return fmt.Errorf("the health of %s is %s, expected that it stands down", name, health)
-		}
-		return err
-	})
-}
-
 func (d *deployment) requireOnlyCarrierWrites() {
 	d.Helper()
 	d.waitForAlarm("duplicate_key", true, "copy")
-	d.waitForStandDown("copy")
 	d.waitUntil(func() error { // The alarm can precede the opening of the outbox.
 		_, err := d.nodes["copy"].client.GetStatus(d.Context())
 		return err
@@ -75,13 +62,19 @@ func TestFirstNodeKeepsItsKeyAcrossWorkersUntilItFreezes(t *testing.T) {
 	d.startNodes(workers...)
 	d.waitForBlocks(1)
 	d.startNodes("copy")
+	d.waitUntil(func() error {
+		health, err := d.nodes["copy"].fetchText("/v1/health")
+		if err == nil && !strings.Contains(health, "was running first") {
+			return fmt.Errorf("the health of copy is %s, expected that it stands down", health)
+		}
+		return err
+	})
 	d.requireOnlyCarrierWrites()
 
 	d.requireSuccess(d.nodes["carrier"].Pause())
 	d.saveEntry("copy", "while the first node is frozen")
 	d.requireSuccess(d.nodes["carrier"].Resume())
 	d.waitForAlarm("duplicate_key", true, "carrier")
-	d.waitForStandDown("carrier")
 	d.saveEntry("copy", "after the first node has resumed")
 	testutil.RequireEqual(t, "the resumed node is writable", must.Get(d.nodes["carrier"].client.GetHealth(t.Context())).IsWritable, false)
 }
